@@ -1,6 +1,7 @@
 # Comparing a lone survivor
 
 This follows `recover-origin.md`, which kept a lone survivor and accepted a drift of up to 64 steps.
+It is the design of 0.4.0, which `matched-passes.md` has replaced.
 
 Three things are wanted when one worker is left: its state must have been compared, its own variables
 must live on, and a correct program must not replay minutes of work for one kill.

@@ -8,19 +8,14 @@ killed in step 8. The job exited 0 with that change on both ranks.
 **Cause.** Any live state was copied. A large state is compared only every few steps, and no state's
 last pass has been compared, since a rank reports it with its vote on the next step.
 
-**Fix.** Where one fault can leave one worker, new workers get the last state that was compared. They
-replay the steps since, while a recording contributes for the survivor, and are then compared with it.
-If several faults leave one worker whose last pass nobody has compared, the job replays from a checkpoint.
-States are also compared before a resize to one machine, and before the only other machine is swapped. `../lone-survivor.md` has the design, and the attempts that fell short.
+**What fell short.** 0.4.0 kept a recording where one fault could leave one worker (`../lone-survivor.md`). A change was still kept under `balance`,
+before a shrink or a stop, with a spare of another size, if the pass killed the others twice, and after several faults in a job that had just been restored.
 
-**Test.** `test_a_change_in_the_pass_in_which_the_other_rank_dies_is_not_copied` and `test_drift_is_not_lost_by_a_copy`, in
-`tests/interface/test_proofs.py`, `tests/simulation/test_survivor_stories.py`, and the simulator's `pairs` scenario.
-The outside check no longer excuses a drift in a job of two workers without `balance`.
+**Fix.** The ledger knows which passes a second process has matched, and no job finishes until all are (`../matched-passes.md`).
 
-**Cost.** Such a job copies its state whenever it compares it, and holds up to two copies more. A new worker runs
-the last pass again, or up to 64 if the state is large and the sums are small. Several faults that leave one worker cost as much as the loss of all.
+**Test.** `tests/interface/test_survivors.py` and `tests/simulation/test_survivor_stories.py`, which hold what were the expected failures,
+and the simulator's `survivors` scenario. The outside check no longer excuses any drift.
 
-**What is left.** Under `balance` a survivor goes on alone, and its state is the job's. A change is also kept if the last pass kills the
-other ranks a second time, or if the job shrinks to one worker or stops without the other machine. After several faults it is kept if the survivor carries
-data without which the job would halt, or if the job has been restored since that step's commit. So it is if one fault's spare has another size and changes the ranks.
-The expected failures are in `tests/open/test_survivors.py` and `test_remainders.py`. The case of carried data was only reasoned about, and has none.
+**Cost.** A replay from the last checkpoint for each fault that leaves one worker.
+
+**What is left.** Two survivors that made the same change agree with each other, and are believed.

@@ -16,5 +16,4 @@ since it would miss a shrink under `--min-machines`.
 
 **Cost.** A fault in that one step costs as much as the loss of all workers.
 
-**What is left.** A survivor that carries data without which the job would halt is still copied, as `07-lone-survivor-drift` lists.
-A halt there would hit correct programs. That case was only reasoned about.
+**Since then.** `../matched-passes.md` has replaced this fix, which still copied a survivor that carried data. The test stands.

@@ -12,7 +12,7 @@ and the survivor's recorded run voted with the name.
 **Fix.** A run loses its names when it is recorded. Its step is committed, so the names have been compared, and a replay takes them from the ledger.
 The last pass, which no commit has followed, is new to both workers and is still compared. No other fix was tried.
 
-**Test.** `test_a_guarded_name_in_a_lone_survivors_recording_stops_no_replay`, in `tests/simulation/test_checkpoint_stories.py`.
+**Test.** `test_a_guarded_name_stops_no_replay_for_a_lone_survivor`, in `tests/simulation/test_checkpoint_stories.py`.
 On real processes, the job that showed it then survived 99 kills in three runs.
 
 **Cost.** A new worker that makes other calls in those replayed passes is not refused. They save nothing.

@@ -1,4 +1,4 @@
-# A stop saves nothing if the only other worker cannot start (open for a lone survivor)
+# A stop saves nothing if the only other worker cannot start
 
 It is what the fix of `waits-without-limit.md` had left. Before that, the stop never ended.
 
@@ -12,6 +12,6 @@ The wait stays, since a worker that is merely slow lets the stop save the step b
 
 **Test.** `test_a_stop_saves_the_state_though_each_machine_has_a_worker_that_cannot_start`, in `tests/simulation/test_wait_stories.py`.
 
-**What is left.** If a single worker has the state, nothing is saved. No other state exists to compare it with, and `load_state` would give
-it as the job's, which is `07-lone-survivor-drift`. Saving the older state of its recording was weighed, and not built.
-The expected failure is in `tests/open/test_stalls.py`.
+**A single worker.** 0.4.0 saved nothing if only one worker had the state, since `load_state` would have given it as the job's. The ledger now marks
+such a checkpoint as unmatched (`../matched-passes.md`), so it is saved too. The same test covers that, and so does
+`test_a_stop_leaves_the_replay_owed_and_nothing_hides_that` on real processes, which failed without it.

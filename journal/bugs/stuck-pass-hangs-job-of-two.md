@@ -15,3 +15,6 @@ got the rank killed instead, it ran 20 times, and the job exited 1. With three w
 **Test.** The stories of a pass that is given up, in `tests/simulation/test_survivor_stories.py`.
 
 **Cost.** That state is copied uncompared, so a change that the survivor made alone since the last comparison is kept.
+
+**Since then.** That cost was a wrong answer, so `../matched-passes.md` gives no pass up. The job exits 1 and names the pass,
+which `test_a_pass_that_only_one_rank_can_end_fails_the_job` checks.

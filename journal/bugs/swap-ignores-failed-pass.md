@@ -10,6 +10,7 @@
 runs again under the rank that it had, and `status` names the crash. Both are tried again later.
 
 **Tests.** `test_a_pass_that_fails_on_a_machine_that_is_swapped_out_runs_again` and
-`test_a_pass_that_fails_on_a_machine_that_a_shrink_sends_away_runs_again`.
+`test_a_pass_that_fails_on_a_machine_that_a_shrink_sends_away_runs_again`, in the simulator. On real processes,
+`test_a_pass_that_fails_on_a_machine_that_is_being_swapped_out_runs_again`.
 
 **Cost.** None without such a failure.

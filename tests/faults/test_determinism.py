@@ -48,9 +48,17 @@ def test_a_state_that_drifts_in_the_last_step(make):
 
 @slow
 def test_an_optimizer_left_out_of_the_state(make):
+    job = make(machines=3, program={"flaw": "forgotten"})
+    job.kill(job.hold("computing", 5, 1).pid)
+    assert job.ends(Exit.NOT_REPRODUCIBLE, "such as an optimizer").committed_steps == 6
+
+
+@slow
+def test_the_replay_beside_a_lone_survivor_rebuilds_such_an_optimizer(make, fault_free):
     job = make(machines=2, program={"flaw": "forgotten"})
     job.kill(job.hold("computing", 5, 1).pid)
-    assert job.ends(Exit.NOT_REPRODUCIBLE, "such as an optimizer").committed_steps == 5
+    job.recovers_from("at step 5")
+    assert job.result() == fault_free(job)
 
 
 @slow

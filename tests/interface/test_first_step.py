@@ -26,7 +26,7 @@ def test_a_new_job_a_replaced_worker_and_a_resume(shell):
 
 def test_a_lone_survivors_companion_begins_at_the_step_that_it_replays(shell):
     write(shell, loop=TELL + "if n == 3 and job.rank == 0: die_once()")
-    assert beginnings(run(shell)) == ["0 False", "3 True"]
+    assert beginnings(run(shell, "--keep-every", 2)) == ["0 False", "2 True"]
 
 
 def test_a_replay_from_the_first_step_is_a_restart(shell):

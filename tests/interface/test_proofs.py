@@ -288,11 +288,11 @@ DRIFT = "if (n, job.rank) == (10, 1): state['large'][-1] = 1\n"
 
 
 @slow
-@pytest.mark.parametrize(("machines", "workers", "step"), [(1, 3, 64), (1, 2, 64), (2, 1, 11)])
-def test_drift_in_a_large_state_is_found_within_64_steps(shell, machines, workers, step):
+@pytest.mark.parametrize(("machines", "workers"), [(1, 3), (1, 2), (2, 1)])
+def test_drift_in_a_large_state_is_found_within_64_steps(shell, machines, workers):
     write(shell, before=LARGE, loop=DRIFT, steps=200)
     error = run(shell, "--machines", machines, workers=workers, code=4).err
-    assert f"step {step}: the state's key 'large' differs" in error
+    assert "step 64: the state's key 'large' differs" in error
 
 
 @slow
@@ -313,7 +313,8 @@ def test_a_change_in_the_pass_in_which_the_other_rank_dies_is_not_copied(shell, 
     """
     write(shell, before=before, loop=loop)
     error = run(shell, "--machines", machines, workers=2 // machines, code=4).err
-    assert "before step 6: the state's key 'w' differs between rank 0 and rank 1" in error
+    step = 7 if before else 6  # The survivor began step 6 without digesting a large state.
+    assert f"before step {step}: the state's key 'w' differs between rank 0 and rank 1" in error
 
 
 @slow
@@ -326,7 +327,7 @@ def test_a_lone_survivor_is_kept_and_replays_nothing(shell):
     assert result(run(shell)) == 12
     assert [(shell.folder / f"passes-{rank}").read_text() for rank in (0, 1)] == [
         "0 1 2 3 4 5 6 7 8 9 10 11 ",
-        "0 1 2 3 4 5 6 7 8 2r 3r 4r 5r 6r 7r 8 9 10 11 ",
+        "0 1 2 3 4 5 6 7 8 0r 1r 2r 3r 4r 5r 6r 7r 8 9 10 11 ",
     ]
 
 
@@ -334,7 +335,7 @@ def test_a_lone_survivor_is_kept_and_replays_nothing(shell):
 def test_a_lone_survivor_shows_what_the_other_rank_lost(shell):
     loop = """
         if n >= 3 and next(calls) == 12: state["w"] += n
-        if n == 3: job.checkpoint("early")
+        if n in (3, 5): job.checkpoint(f"after {n}")
         if (n, job.rank) == (9, 1): die_once()
     """
     write(shell, before=f"{LARGE}\n{UNNAMED['before']}", loop=loop, steps=20)
@@ -382,18 +383,19 @@ def test_too_many_keys_are_refused(shell):
 
 
 @slow
-@pytest.mark.parametrize("machines", [1, 2])
+@pytest.mark.parametrize(("machines", "workers"), [(1, 2), (2, 1), (1, 4), (2, 2)])
 @pytest.mark.parametrize("size", [2, 1 << 20])
-def test_a_proof_costs_the_new_worker_one_compute_and_the_witness_none(shell, size, machines):
+def test_a_proof_or_a_replay_costs_the_survivors_no_compute(shell, size, machines, workers):
     before = f"""
         def gradient(part):
             print("computed", part.slot, "on", os.environ["RANK"])
             return {{"g": np.ones(2), "h": np.full({size}, part.slot + 0.1, np.float32)}}
     """
     write(shell, before=before, loop="if (n, job.rank) == (5, 1): time.sleep(0.5), die_once()")
-    done = run(shell, "--machines", machines, workers=2 // machines)
-    proof = replay = 2  # The new worker of a job of two first replays its own slots of step 5.
-    assert (done.out.count("on 0"), done.out.count("on 1")) == (2 * 12, 2 * 12 + replay + proof)
+    done = run(shell, "--machines", machines, workers=workers)
+    # In a job of two the new worker replays all slots of six steps. Otherwise it repeats rank 0's.
+    own, more = (2 * 12, 4 * 6) if machines * workers == 2 else (12, 1)
+    assert (done.out.count("on 0"), done.out.count("on 1")) == (own, own + more)
     assert (result(done), "in doubt" in done.err) == (12, False)
 
 
@@ -409,4 +411,5 @@ def test_a_change_in_a_pass_in_which_two_of_three_ranks_die_is_not_copied(shell,
             die_once(f"died-{job.rank}")
     """
     write(shell, loop=loop)
-    assert result(run(shell, "--no-self-test", "--machines", machines, workers=3 // machines)) == 12
+    error = run(shell, "--no-self-test", "--machines", machines, workers=3 // machines, code=4).err
+    assert "before step 6: the state's key 'w' differs between rank 0" in error

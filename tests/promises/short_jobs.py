@@ -7,7 +7,6 @@ it is run again.
 
 import argparse
 import collections
-import itertools
 import json
 import math
 import random
@@ -190,30 +189,6 @@ def expect(holds, what):
         raise Broken(what)
 
 
-def is_lone_survivor(plan, fired):
-    """Whether kills left the odd rank with no state to be compared with, so that its drift is kept.
-
-    `fired` has the number and the rank of each strike that happened.
-    """
-    options, turn = plan["options"], plan["turn"]
-    if "origin" in options:
-        return False
-    sizes = {"--machines": 1} | dict(itertools.pairwise(options))
-    workers, ranks = sizes["--workers"], set(range(sizes["--machines"] * sizes["--workers"]))
-    killed = collections.defaultdict(set)  # By the pass in or after which they died.
-    for number, rank in fired:
-        strike, first = plan["strikes"][number], rank - rank % workers
-        if strike["victim"] in ("worker", "every worker", "agent") and strike["step"] is not None:
-            victims = range(first, first + workers) if strike["victim"] == "agent" else [rank]
-            killed[strike["step"] - (strike["point"] == "function")].update(victims)
-    others = ranks - {plan["odd rank"]}
-    if plan.get("balance"):  # A follower, or a worker that is starting, is compared only later.
-        return others <= set().union(*killed.values())
-    # In a job of two, a new worker replays that pass, unless it dies there too.
-    is_recorded = len(ranks) == 2 and sum(plan["strikes"][n]["step"] == turn for n, _ in fired) < 2
-    return killed[turn] == others and not is_recorded
-
-
 def judge(folder, plan):
     """Raises Broken, or returns the job's last exit code."""
     kind, job = plan["kind"], Job(folder / "struck", plan)
@@ -236,8 +211,8 @@ def judge(folder, plan):
         # If every other rank died in that pass, nothing can show that they would have gone on.
         broke = kind == "lonely break" and job.status()["committed_steps"] == plan["turn"] + 1
         drifted = kind == "drift" and samestep.load_state(job.folder / "run")["ballast"][-7] != 1
-        expect(not drifted or is_lone_survivor(plan, job.fired()), "it kept one rank's drift")
-        plan = plan | {"kind": "break" if broke else "shared drift" if drifted else "limit"}
+        expect(not drifted, "it kept one rank's drift")
+        plan = plan | {"kind": "break" if broke else "limit"}
     calm = plan | {"strikes": [], "balance": False}
     calm["options"] = [each for each in plan["options"] if each != "--self-test"]
     twin = Job(folder / "twin", calm)

@@ -123,7 +123,7 @@ with samestep.join(data, seed=1, global_batch=8, slots=4, state=state, **setting
         update(total["grad"])
         step.metrics["steps"] = state["step"]
         if step.number == turn:
-            if kind == "shared drift" or (kind == "drift" and job.rank == plan["odd rank"]):
+            if kind == "drift" and job.rank == plan["odd rank"]:
                 state["ballast"][-7] += 1
             if kind == "nan":
                 state["weights"][3] = np.nan

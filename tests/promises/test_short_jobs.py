@@ -3,7 +3,7 @@
 import pytest
 
 from . import short_jobs
-from .short_jobs import KINDS, draw, is_lone_survivor, judge
+from .short_jobs import KINDS, draw, judge
 
 pytestmark = pytest.mark.slow
 
@@ -86,26 +86,12 @@ def test_a_lone_survivors_drift_stops_the_job(tmp_path):
 def test_that_drift_stops_the_job_under_recover_origin_or_with_a_second_survivor(tmp_path, options):
     drift = LONE_SURVIVOR | {"options": [*LONE_SURVIVOR["options"], *options]}
     drift["odd rank"] = 2 if "--workers" in options else 1
-    assert not is_lone_survivor(drift, [(1, 0)])
     assert judge(tmp_path, drift) == 4
 
 
-@pytest.mark.parametrize(
-    ("point", "step", "ballast", "alone"),
-    [
-        ("function", 9, 8, False),  # Its successor runs that pass.
-        ("before the update", 9, 8, True),
-        ("function", 10, 8, True),
-        ("before the update", 10, 8, False),
-        ("before the update", 9, 3_000_000, True),
-        ("before the update", 10, 3_000_000, False),
-    ],
-)
-def test_a_drift_is_excused_only_in_the_very_pass_of_two_faults(point, step, ballast, alone):
-    def drift(workers):
-        strike = point, step, "worker", 0
-        return plan("drift", workers, strike) | {"odd rank": 1, "ballast": ballast}
-
-    assert is_lone_survivor(drift(3), [(0, 0), (0, 2)]) == alone
-    assert not is_lone_survivor(drift(3), [(0, 0)])
-    assert not is_lone_survivor(drift(2), [(0, 0)])
+@pytest.mark.parametrize("ballast", [8, 3_000_000])
+@pytest.mark.parametrize(("workers", "balance"), [(3, False), (2, True)])
+def test_a_drift_whose_witnesses_are_all_killed_stops_the_job(tmp_path, workers, balance, ballast):
+    drift = plan("drift", workers, ("before the update", 9, "worker", 0))
+    drift["strikes"] = [drift["strikes"][0] | {"rank": rank} for rank in range(0, workers, 2)]
+    assert judge(tmp_path, drift | {"odd rank": 1, "ballast": ballast, "balance": balance}) == 4

@@ -32,7 +32,7 @@ class Carried:
         """Call when a writer is asked to save."""
         context, blobs = agent.member.context, [b"".join(each) for each in gathered.blobs]
         ranks = [(each, local) for each in context.view.machines for local in range(each.workers)]
-        may_lack = self._job.start.balance or context.view.stands_for or context.view.ahead > step
+        may_lack = self._job.start.balance or context.view.stands_for
         may_lack = may_lack or self._job.referee.history.finished
         for (machine, local), number in zip(ranks * bool(step), gathered.by_rank, strict=True):
             given = self._given.get((machine.id, local, step), ())

@@ -14,7 +14,7 @@ from samestep.core.reduce import schedule, teams
 from samestep.protocol import layout
 from samestep.protocol.leader import cover, pace
 from samestep.protocol.leader.routing import candidates, search, slice_shares
-from samestep.protocol.member import exchange, gathering, plans, recording, state_transfer
+from samestep.protocol.member import exchange, gathering, plans, state_transfer
 from samestep.protocol.member.following import parcels
 
 from . import program
@@ -187,6 +187,7 @@ class JobFaults(Faults):
         """One worker's compute gives other bits from now on, or its state drifts."""
         if (worker := self._worker(victim)) and self.random.random() < 0.3:
             self.world.note("nondeterminism", worker.address)
+            self.job.referee.tampered = True
             self.job.referee.excused.add(Exit.NOT_REPRODUCIBLE)
             if self.random.random() < 0.5 or self.job.start.settings.stateless:
                 worker.noise = self.random.uniform(1, 2)
@@ -276,6 +277,33 @@ class LoneFaults(FollowerFaults):
         self.mean_gap_s *= 3
 
 
+class SurvivorFaults(JobFaults):
+    """One worker changes its state in a pass, and often the others die before they can tell."""
+
+    TRIGGERS = ("Committed", "Began", "Vote")
+
+    def __init__(self, job, budget):
+        super().__init__(job, budget)
+        self.kinds = [each for each in self.kinds if each != "misbehave"]
+        self.kinds += ["drift", "leave_one", self.random.choice(["crash", "resize", "stop"])]
+
+    def drift(self, victim):
+        worker, drifts = self.leave_one(victim), self.job.referee.drifts
+        if not worker or not worker.step or self.job.start.settings.stateless:
+            return
+        if self.random.random() < 0.5 or not worker.go:
+            drifts.once.add(worker)
+        else:
+            drifts.always = worker.go.assignment.rank, worker.step + self.random.randint(1, 3)
+
+    def leave_one(self, victim):
+        survivor = self._worker(victim)
+        for agent in self.job.agents():
+            for worker in [each for each in agent.local_workers.values() if each is not survivor]:
+                worker.crash()
+        return survivor
+
+
 def shrunk(random):
     """Limits so low that a few machines and a short vector take every path of a large job."""
     stack = ExitStack()
@@ -303,7 +331,7 @@ def shrunk(random):
     return stack
 
 
-def simulate(world, *, balance=False, alone=False, pair=False, has_callback=False):
+def simulate(world, *, balance=False, alone=False, pair=False, has_callback=False, faults=None):
     """With `balance` the job always balances, and is long and patient enough to be followed.
 
     With `alone` it has one machine, whose workers are killed one at a time. With `pair`
@@ -325,10 +353,7 @@ def simulate(world, *, balance=False, alone=False, pair=False, has_callback=Fals
     sizes = random.choice([[1, 1, 2, 3], [1, 1, 2, 3], [2]])  # A swap needs equal sizes.
     if pair:
         sizes = [2] if machines == 1 else random.choice([[1], [1], [1, 1, 2]])
-    with shrunk(random) as limits:
-        if pair:
-            bytes_a_step = random.choice([1, 1 << 20])
-            limits.enter_context(patch.object(recording, "_STATE_BYTES_A_STEP", bytes_a_step))
+    with shrunk(random):
         job = Job(
             world,
             coordinators=random.choice([1, 3, 3, 3, 5]),
@@ -358,7 +383,7 @@ def simulate(world, *, balance=False, alone=False, pair=False, has_callback=Fals
         job.keeper.lag_s = (0, 0, 0.3, 3.0)[job.start.limit * len(job.homes) % 4]
         if job.start.settings.stateless and job.habits.forgets == "update":
             job.habits.forgets = ""
-        kind = LoneFaults if alone else FollowerFaults if balance else JobFaults
+        kind = faults or (LoneFaults if alone else FollowerFaults if balance else JobFaults)
         run_to_the_end(job, kind)
         if job.referee.ending.code is Exit.FINISHED and random.random() < 0.2:
             job.extend(steps=3, machines=random.randint(1, len(job.homes)))
@@ -370,6 +395,11 @@ def simulate(world, *, balance=False, alone=False, pair=False, has_callback=Fals
 def simulate_with_callback(world):
     kinds = {}, {}, {"balance": True}, {"balance": True, "alone": True}, {"pair": True}
     simulate(world, has_callback=True, **world.random.choice(kinds))
+
+
+def simulate_survivors(world):
+    balance, pair = (world.random.random() < 0.5 for _ in range(2))
+    simulate(world, balance=balance, pair=pair, faults=SurvivorFaults)
 
 
 def run_to_the_end(job, kind):

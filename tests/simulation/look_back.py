@@ -13,6 +13,8 @@ def look_back(job, kind):
     history, step = referee.history, random.randrange(job.end)
     if job.start.settings.stateless or Exit.NOT_REPRODUCIBLE in referee.excused:
         return
+    if referee.drifts.happened:
+        return
     true_digest, finish = referee.digest_of_state(step), history.halt
     world.note("look back", step)
     for agent in job.agents():
@@ -30,7 +32,7 @@ def look_back(job, kind):
         return job.ended() or (halt != finish and f"stopped at step {step}," in halt.reason)
 
     faults = kind(job, budget=random.choice([0, 2, 6]))
-    faults.kinds = [each for each in faults.kinds if each != "misbehave"]
+    faults.kinds = [each for each in faults.kinds if each not in ("misbehave", "drift")]
     world.run(6 * job.policy.machine_timeout_s, is_over)
     faults.end()
     require(is_over() or world.run(180, is_over), f"--until never stopped: {job.stuck()}")

@@ -23,6 +23,7 @@ from samestep.protocol.leader.roster import Roster
 from samestep.protocol.leader.running import Running
 from samestep.protocol.leader.takeover import Takeover
 from samestep.protocol.leader.term import Term
+from samestep.protocol.matching import Matching
 from samestep.protocol.member.assignments import Assignments
 from samestep.protocol.member.attempt import Attempt
 from samestep.protocol.member.directives import Directives
@@ -167,6 +168,19 @@ METRICS_BUGS = {
     ),
     "a follower is not awaited": (Delivery._settle, "for agent in owing", "for agent in ()"),
     "the end does not wait": (Delivery.close, "_settle(history.cursor, ())", "_owing = None"),
+}
+
+SURVIVOR_BUGS = {
+    "a copy vouches for its donor": (Matching.is_matched, "each <= self.upto for", "True for"),
+    "one worker is enough": (Matching.is_matched, "else 2", "else 1"),
+    "a survivor matches its own record": (
+        Matching.is_matched,
+        " and step <= self._recorded_before_restore",
+        "",
+    ),
+    "a shrink forgives the replay": (Matching.note_plan, "_single_from = step", "_single_from = 0"),
+    "a fault makes a job of one": (Matching.note_plan, " and wanted_machines == 1", ""),
+    "an unmatched state finishes": (closing.close_step, "history.matching.upto < step", "False"),
 }
 
 FORK_BUGS = {

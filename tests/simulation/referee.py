@@ -7,7 +7,8 @@
 6        Each worker enters each step with the state of a run without faults.
 7        The job halts for no reason but the true one. A program that is not deterministic may
          stop it, but no two workers ever apply different results for one step. Nothing that a
-         restored worker gets wrong is ever committed or checkpointed.
+         restored worker gets wrong is ever committed or checkpointed. No job finishes with a
+         change that one of its several workers has made alone.
 
 Also, the job ends where the program leaves its loop, a checkpoint that was asked for is neither
 skipped nor pruned, no pass is dropped in silence, and the ledger's options hold. A view has only
@@ -23,6 +24,7 @@ from samestep.core.entries import (
     Finish,
     Halt,
     Recover,
+    Resize,
     Run,
     StateSource,
     Trial,
@@ -35,6 +37,7 @@ from samestep.protocol.history import History
 
 from . import program
 from .deliveries import Deliveries
+from .drifts import Drifts
 from .passes import Passes
 from .world import require
 
@@ -56,10 +59,13 @@ class Referee:
         self.restored = False  # Whether any worker was given the state of a step after the first.
         self.ending = None  # The halt after which the operator does not resume the job.
         self.excused = {Exit.FINISHED}  # Faults add the other ways in which the job may halt.
+        self.failure = "no space left"  # The only reason for which the job may fail.
+        self.tampered = False  # Whether a fault has changed a worker outside its passes.
+        self.drifts = Drifts(job.world, self.history)
         self._job, self._world = job, job.world
         self.ends, self._run = {}, None  # How each run has ended, and the entry of the open one.
         self._is_under_way = False  # Whether a view has followed that entry.
-        self._commits = []
+        self._commits, self._was_unproven = [], False
         self._states = []  # As of entering each step, up to the cursor.
         self._results = []
         self._done = {}  # The state that each (agent, step, rank, world size) finished with.
@@ -74,7 +80,7 @@ class Referee:
 
     @property
     def _sound(self):
-        return _OTHER_BITS not in self.excused
+        return _OTHER_BITS not in self.excused and not self.drifts.happened
 
     def reported(self, index, entry):
         history = self.history
@@ -112,6 +118,7 @@ class Referee:
                     self._require_no_pass_lost(entry)
                 if entry.unproven:
                     self._world.events["unproven view"] += 1
+                    self._was_unproven = True
                     self.excused.update([_OTHER_BITS] * bool(self._job.habits.forgets))
                 require("exactly once" not in entry.reason, entry.reason)
                 last = history.view.number if history.view else 0
@@ -133,6 +140,7 @@ class Referee:
                 require(entry.step == history.cursor == self._job.end, "finished too soon")
                 self._require_checkpoints(entry.step)
                 self._finished_at = entry.step
+                self._require_no_drift(entry.step)
                 require(entry.step in history.checkpoints, "finished without a checkpoint")
             case Break():
                 require(entry.step == history.cursor == self._job.end, "the loop had not ended")
@@ -152,6 +160,15 @@ class Referee:
                     require(left <= self._finishers, "a rank never reached the end of its program")
         history.apply(index, entry)
         self.deliveries.recorded(history.delivered)
+        if isinstance(entry, View | Resize) and history.view:
+            self.drifts.sized(history.view, (history.resize or self._job.policy).machines)
+
+    def _require_no_drift(self, step):
+        if not self._job.start.settings.stateless and step in self.history.checkpoints:
+            saved = self._job.carried.digest_of_state(self.history.checkpoints[step])
+            is_true = saved == self.digest_of_state(step) or not self.drifts.happened
+            is_unchecked = self.tampered or (self._job.habits.forgets and self._was_unproven)
+            self.drifts.require_none_kept(is_true_state=is_true or is_unchecked)
 
     def _require_enrolled(self, view):
         require(self._run, "a view began outside any run")
@@ -179,7 +196,7 @@ class Referee:
 
     def _halted(self, halt):
         if halt.code is Exit.FAILED:
-            require("no space left" in halt.reason, f"the job failed: {halt.reason}")
+            require(self.failure in halt.reason, f"the job failed: {halt.reason}")
         elif halt.code is not Exit.STOPPED:
             self.ending = self.ending or halt
         view = self.history.view
@@ -189,6 +206,9 @@ class Referee:
         hopeless = self._job.unseeded and initial_state_lost and halt.code is _OTHER_BITS
         if halt.code is _OTHER_BITS and self._job.habits.forgets and self.restored:
             self._world.events["failed proof"] += 1
+            return
+        if halt.code is _OTHER_BITS and self.drifts.happened:
+            self._world.events["drift found by a replay"] += bool(self.history.matching.owed)
             return
         require(halt.code in self.excused or hopeless, f"the job halted: {halt.reason}")
 
@@ -326,6 +346,10 @@ class Referee:
         ]
         require(all(each is not None for each in states), f"step {step} committed without a rank")
         self._world.events["commit without every rank"] += len(states) < view.world_size
+        self.drifts.committed(commit, len(states))
+        self._world.events["commit on an unmatched state"] += bool(
+            commit.state and commit.state.unmatched
+        )
         alike = all(_same(each, states[0]) for each in states)
         due = self._sound or commit.state or not step % self._job.habits.period
         require(alike or not due, "states differed at a commit")

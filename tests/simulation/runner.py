@@ -13,6 +13,7 @@ SCENARIOS = {
     "alone": partial(job.simulate, balance=True, alone=True),
     "pairs": partial(job.simulate, pair=True),
     "metrics": job.simulate_with_callback,
+    "survivors": job.simulate_survivors,
     "forks": forks.simulate,
     "links": links.simulate,
 }

@@ -158,11 +158,6 @@ def drifting(workers, **options):
     return job
 
 
-@pytest.mark.parametrize("workers", [(2,), (1, 1), (2, 1)])
-def test_states_are_compared_at_every_step_if_one_fault_can_leave_one_worker(workers):
-    assert all(each.state for each in drifting(workers).referee.history.recent_commits)
-
-
 @pytest.mark.parametrize(("dead", "source"), [(1, StateSource.LIVE), (2, StateSource.CHECKPOINT)])
 def test_a_state_that_several_faults_have_left_uncompared_is_not_copied(dead, source):
     job = drifting((3,))
@@ -178,7 +173,7 @@ def test_states_are_compared_before_a_resize_leaves_one_machine():
     history = job.referee.history
     leader_of(job).request_resize(1)
     assert job.world.run(60, lambda: history.view.world_size == 1)
-    assert history.view.source is StateSource.LIVE and history.recent_commits[-1].state
+    assert history.view.source is StateSource.LIVE and history.matching.upto == history.cursor
 
 
 @pytest.mark.parametrize("leader_dies", [False, True])
@@ -259,8 +254,7 @@ def stop_as_a_machine_dies(workers, step, spares=1):
     return job
 
 
-def test_a_guarded_name_in_a_lone_survivors_recording_stops_no_replay():
-    """Rank 0 takes its copy of the state with it, so the older recording goes on past the name."""
+def test_a_guarded_name_stops_no_replay_for_a_lone_survivor():
     job = drifting((2,))
     job.habits.names_at, history, (agent,) = 22, job.referee.history, job.agents()
     assert job.world.run(60, lambda: history.cursor == 23)

@@ -49,9 +49,9 @@ def finishes(job):
 
 
 def held_in_the_last_pass_before_a_shrink(seconds, **options):
-    job = job_at(5, **options)
-    leaver = agent_at(job, 1)
-    leader_of(job).leader.request_resize(1)
+    job = job_at(5, workers=(1, 1, 1), **options)
+    leaver = agent_at(job, 2)
+    leader_of(job).leader.request_resize(2)
     assert job.world.run(10, lambda: leaver.member.context.directive.action is Action.WAIT)
     assert known(leaver).phase is Phase.IN_PASS
     leaver.local_workers[0].pause(seconds)
@@ -61,7 +61,7 @@ def held_in_the_last_pass_before_a_shrink(seconds, **options):
 def test_a_shrink_waits_for_the_passes_of_those_that_leave():
     job, _, step = held_in_the_last_pass_before_a_shrink(30)
     assert job.world.run(60, lambda: job.referee.history.view.dismissed)
-    assert (1, step) in job.referee.passes.ended and not job.referee.history.view.cut_short
+    assert (2, step) in job.referee.passes.ended and not job.referee.history.view.cut_short
     assert finishes(job)
 
 
@@ -69,7 +69,7 @@ def test_a_shrink_reports_a_pass_that_hangs():
     job, _, _ = held_in_the_last_pass_before_a_shrink(1000, deadline_s=2)
     assert not job.world.run(5.9, lambda: job.referee.history.view.dismissed)
     assert job.world.run(1, lambda: job.referee.history.view.dismissed)
-    assert job.referee.history.view.cut_short == (1,)
+    assert job.referee.history.view.cut_short == (2,)
     assert finishes(job)
 
 
@@ -77,8 +77,21 @@ def test_a_pass_that_fails_on_a_machine_that_a_shrink_sends_away_runs_again():
     job, worker, step = held_in_the_last_pass_before_a_shrink(1)
     worker.fails_in_pass = True
     assert finishes(job)
-    assert (1, step) in job.referee.passes.ended
-    assert len(job.referee.history.view.machines) == 1
+    assert (2, step) in job.referee.passes.ended
+    assert len(job.referee.history.view.machines) == 2
+
+
+@pytest.mark.parametrize("fate", ["is long", "fails", "hangs"])
+def test_the_last_pass_before_a_shrink_to_one_worker_is_ended_on_both(fate):
+    job = job_at(5, deadline_s=2)
+    leaver, history = agent_at(job, 1), job.referee.history
+    leader_of(job).leader.request_resize(1)
+    assert job.world.run(10, lambda: leaver.member.context.directive.action is Action.CLOSE)
+    assert known(leaver).phase is Phase.IN_PASS
+    step = history.cursor - 1
+    leaver.local_workers[0].pause(1000 if fate == "hangs" else 1.5)
+    leaver.local_workers[0].fails_in_pass = fate == "fails"
+    assert finishes(job) and history.view.world_size == 1 and (1, step) in job.referee.passes.ended
 
 
 @pytest.mark.slow
@@ -159,7 +172,7 @@ def test_a_follower_in_a_replay_knows_which_passes_have_run_before():
     assert world.run(20, lambda: history.cursor == 13 or job.ended()) and not job.ended()
 
 
-@pytest.mark.parametrize(("workers", "start", "lost"), [((1, 1, 1), 6, (1,)), ((1, 1), 5, ())])
+@pytest.mark.parametrize(("workers", "start", "lost"), [((1, 1, 1), 6, (1,)), ((1, 1), 0, ())])
 def test_a_pass_lost_between_the_vote_and_the_commit_is_reported_or_run(workers, start, lost):
     job = job_at(5, workers=workers)
     agent, history = agent_at(job, 1), job.referee.history
@@ -171,7 +184,7 @@ def test_a_pass_lost_between_the_vote_and_the_commit_is_reported_or_run(workers,
 
 
 def test_a_resize_waits_for_a_worker_that_follows_alone():
-    job = job_at(10, workers=(2, 2), balance=True)
+    job = job_at(10, workers=(3, 3), balance=True)
     world, history, leader = job.world, job.referee.history, leader_of(job).leader
     leader.request_resize(1)
     assert world.run(10, lambda: len(history.view.machines) == 1)

@@ -21,6 +21,7 @@ from .planted import (
     LINK_BUGS,
     METRICS_BUGS,
     MOVE_BUGS,
+    SURVIVOR_BUGS,
     plant,
 )
 from .runner import run_seed
@@ -49,6 +50,7 @@ MUST_HAPPEN = {
     "alone": {"proof by a follower", "update by a worker that follows alone", "failed proof"},
     "pairs": {"lone survivor ahead", "Break", "shared update", "new world size"},
     "metrics": {"metrics delivered again", "followed by a worker", "Break", "new world size"},
+    "survivors": {"Matched", "drift found by a replay", "commit on an unmatched state", "Finish"},
     "forks": {"fork", "fork at the end", "commit without every rank", "Halt with STOPPED"},
     "links": {
         *("takeover", "damaged payload", "new world size", "View from CHECKPOINT"),
@@ -73,6 +75,7 @@ _QUICKLY_FOUND = {
             ("alone", 0, 450),
             ("pairs", 0, 450),
             ("metrics", 0, 300),
+            ("survivors", 0, 450),
             ("forks", 0, 300),
             ("links", 0, 600),
         ]
@@ -137,6 +140,7 @@ def test_a_seed_replays_in_another_process():
             ("followers", FOLLOWER_BUGS),
             ("alone", ALONE_BUGS),
             ("metrics", METRICS_BUGS),
+            ("survivors", SURVIVOR_BUGS),
             ("forks", FORK_BUGS),
             ("links", LINK_BUGS),
         ]

@@ -103,8 +103,8 @@ def test_a_job_stops_without_a_worker_that_cannot_start(monkeypatch, workers, ba
     assert history.cursor in history.checkpoints and len(history.view.job_machines) == 3
 
 
-@pytest.mark.parametrize(("seconds", "saves"), [(22, True), (10_000, False)])
-def test_a_stop_waits_long_for_a_new_worker_of_the_only_machine(monkeypatch, seconds, saves):
+@pytest.mark.parametrize(("seconds", "matches"), [(22, True), (10_000, False)])
+def test_a_stop_waits_long_for_a_new_worker_of_the_only_machine(monkeypatch, seconds, matches):
     job = job_at(6, workers=(2,), deadline_s=2)
     world, history = job.world, job.referee.history
     start_slowly(monkeypatch, seconds)
@@ -112,11 +112,11 @@ def test_a_stop_waits_long_for_a_new_worker_of_the_only_machine(monkeypatch, sec
     job.referee.excused |= {Exit.STOPPED}
     leader_of(job).leader.request_stop()
     assert world.run(200, lambda: history.halt)
-    assert (history.cursor in history.checkpoints) == saves
+    assert history.checkpoints[history.cursor].state.unmatched != matches
 
 
 @pytest.mark.parametrize("balance", [False, True])
-@pytest.mark.parametrize("workers", [(3,), (2, 2)], ids=str)
+@pytest.mark.parametrize("workers", [(2,), (3,), (2, 2)], ids=str)
 def test_a_stop_saves_the_state_though_each_machine_has_a_worker_that_cannot_start(
     monkeypatch, workers, balance
 ):
@@ -246,4 +246,5 @@ def test_a_newcomer_gets_no_state_during_a_step_that_recalls_another(monkeypatch
     world.run(0.1)
     assert known(newcomer).step is None
     del donor.member.from_leader, recalled.member.from_peer
+    monkeypatch.undo()
     assert finishes(job) and history.cursor > step

@@ -13,7 +13,6 @@ from samestep.core.messages.workers import (
     Began,
     CarriedBytes,
     Committed,
-    Compared,
     Contribution,
     Donate,
     Donation,
@@ -118,7 +117,7 @@ class Worker(Process):
                     if forgets or self.step + 1 == self.job.habits.strays_at:
                         self.state = self.state + 1
                     fresh = not self.go.assignment.pass_done
-                    self._rank = self.go.assignment.rank
+                    self._task, self._rank = self.go.assignment, self.go.assignment.rank
                     self.step, self.go = self.step + 1, None
                     self.job.referee.passes.began(self, self._rank)
                     self._begin_pass(fresh)
@@ -166,6 +165,7 @@ class Worker(Process):
         self.job.referee.passes.end(self, self._rank)
         if habits.has_callback:
             self._metrics = {"step": self.step - 1.0, f"rank {self._rank}": 1.0}
+        self.job.referee.drifts.passed(self, self._task)
         if fresh and self.step == habits.breaks_at:
             self.left = True
             self._work(self.world.duration(0.3), self._say, Left())
@@ -241,8 +241,6 @@ class Worker(Process):
         )
         busy_us = round(self.job.compute_s * self.agent.home.slowness * 1e6)
         state = {"weights": checksum(self.state)} if due else {}
-        if due and go.records:
-            self._say(Compared(go.run), self.state)
         work = self._work_digests(task, held)
         layers = {} if self._names is None else {"the loop": LayerSettings(frozenset(), {})}
         logs = {"metrics": self._metrics, "has_callback": self.job.habits.has_callback}

@@ -117,6 +117,8 @@ def _rows(status: Status) -> Iterator[tuple[str, str]]:
     yield "checkpoints", f"{saved} (unchecked: no agent is running)" if unseen else saved
     yield "named", ", ".join(f"{name} at step {step}" for name, step in status.named.items())
     yield "NaN", ", ".join(f"{key} by step {step}" for key, step in status.nans.items())
+    if (step := status.unmatched_from) is not None:
+        yield "unmatched", f"from step {step}, which the job replays before it finishes"
     yield "faults", "\n".join(map(_fault, status.faults))
 
 

@@ -62,6 +62,7 @@ def recorded(history: History, files: Collection[tuple[int, int]] | None = None)
         checkpoints_seen=files is not None,
         named={name: step for name, step in history.named.items() if step in saved},
         nans={nan.name: nan.step for nan in history.checks.nans},
+        unmatched_from=min(history.matching.owed[:1], default=None),
         job=_hex(history.job) if history.job else "",
         run=history.runs.number,
         run_is_open=history.runs.is_open,
@@ -86,7 +87,7 @@ def live(leader: Leader, *, with_workers: bool) -> Status:
     status.wanted_machines = leader.term.wanted_machines
     if history.runs.is_open:
         status.waiting_for = leader.waiting_for
-        if history.halt or directive.action is Action.WAIT:
+        if history.halt or leader.is_between_views:
             status.state = "waiting"
             if bad := next((x for x in heartbeats.values() if x.process.disk_trouble), None):
                 status.waiting_for += f" ({bad.machine.address}: {bad.process.disk_trouble})"

@@ -160,6 +160,7 @@ class View(Record, frozen=True, tag=2):
     stands_for: tuple[Machine, ...] = ()
     ahead: int = 0  # The step at which a lone survivor waits for the replay of new workers.
     failed_pass: int | None = None  # The step of a pass that failed, and that must run again.
+    survivor: int | None = None  # The rank that waits `ahead`. Until then it holds no slot.
 
     @property
     def job_machines(self) -> tuple[Machine, ...]:
@@ -193,6 +194,8 @@ class StateCheck(Record, frozen=True):
     searched: bool = True  # Whether `unsaved` is from a search at this step, and not an earlier.
     modes_kept: bool = False  # Whether the pass before is known to have changed no such mode.
     saved: tuple[str, ...] = ()  # What the program carries outside it that checkpoints hold.
+    unmatched: bool = False  # One process alone stands behind it. See `protocol.matching`.
+    alone: bool = False  # Only one worker took part.
 
 
 class Pacing(Record, frozen=True):
@@ -350,6 +353,12 @@ class Stop(Record, frozen=True, tag=14):
     run: int
 
 
+class Matched(Record, frozen=True, tag=15):
+    """A second process has run every pass before `step`, and has come to the same state."""
+
+    step: int
+
+
 Entry = (
     Start
     | View
@@ -366,6 +375,7 @@ Entry = (
     | Delivered
     | Run
     | Stop
+    | Matched
 )
 
 encode = msgspec.msgpack.Encoder().encode

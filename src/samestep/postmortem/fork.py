@@ -62,6 +62,11 @@ def create_fork(
     if folder.exists() and any(folder.iterdir()):
         raise UsageError(f"{folder} is not empty: give the fork a new folder")
     refuse_parents_steps(ledger, at)
+    if (owed := ledger.history.matching.owed) and at > owed.start:
+        raise UsageError(
+            f"one worker alone stands behind the states after step {owed.start}. Fork --at "
+            f"{owed.start}, or first resume the job, which matches them by a replay"
+        )
 
     def kept() -> Iterator[Entry]:
         # From its first step on, the fork's program may evaluate something else.

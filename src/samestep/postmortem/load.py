@@ -2,6 +2,7 @@
 
 import os
 import sys
+import warnings
 from pathlib import Path
 from typing import Any
 
@@ -39,7 +40,16 @@ def load_state(run: str | os.PathLike[str], step: int | str | None = None) -> di
             "it end. Use a host that did, or ask for a step by number. This ledger has "
             f"checkpoints of steps [{spell(set(known))}], and the names {history.named}"
         )
-    step = _step_meant(history, step, files.location)
+    asked, step = step, _step_meant(history, step, files.location)
+    # The job's own workers may read it, since the job does not finish unless it is matched.
+    if step - 1 in history.matching.owed and seen.job != history.job:
+        doubt = (
+            f"one worker alone stands behind the state of step {step} in {files.location}, and "
+            f"no other has matched its passes from step {history.matching.upto} on"
+        )
+        if asked is None or isinstance(asked, str):
+            raise UsageError(f"{doubt}. Resume the job, or ask for a step by number")
+        warnings.warn(doubt, stacklevel=2)
     found = [file for file in store.paths() if file[0] in known and file in known[file[0]].files]
     kept = {at for at, _ in found}
     if step not in kept:  # It is an error, so that an older model never passes for the newest.

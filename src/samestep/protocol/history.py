@@ -21,6 +21,7 @@ from samestep.core.entries import (
     Fork,
     Halt,
     Machine,
+    Matched,
     Pacing,
     Resize,
     Settings,
@@ -39,6 +40,7 @@ from samestep.core.os_text import as_given
 from samestep.core.past import FirstFile, Past
 from samestep.protocol.commit_index import CommitIndex
 from samestep.protocol.data_plan import PLAN_SETTINGS, moves_the_past, plan_of, refusal
+from samestep.protocol.matching import Matching
 from samestep.protocol.metric_rows import RowIndex
 from samestep.protocol.retention import Retention
 from samestep.protocol.runs import Runs
@@ -104,6 +106,7 @@ class History:
         self.evaluations: dict[int, dict[int, int]] = {}
         self.last_run = 0  # The last step that was committed and not skipped.
         self.checks = StateChecks()
+        self.matching = Matching()
         self.trial: Trial | None = None  # It is set until its step is committed, or the job halts.
         self.trial_begun = False  # Whether a view has restarted workers for it.
         self.refuted = False  # The job halted as not reproducible, and has committed nothing since.
@@ -221,6 +224,10 @@ class History:
     def _is_proven(self, start: Start | None) -> bool:
         return bool(start and self._proven and start.program == self._proven.program)
 
+    def is_matched(self, step: int, admitted_at: Collection[int]) -> bool:
+        is_stateless = self.start is not None and self.start.settings.stateless
+        return is_stateless or self.matching.is_matched(step, admitted_at)
+
     def skips(self, step: int) -> bool:
         return any(start <= step < stop for fork in self.forks for start, stop in fork.skips)
 
@@ -247,6 +254,7 @@ class History:
                 busy_us = timing.read_us + timing.compute_us
                 self.run_s += (busy_us + timing.reduce_us + timing.commit_us) / 1e6
                 self._note_state(entry.step, entry.state)
+                self.matching.note_commit(entry.step)
                 self.trial, self.finished, self.left_at = None, False, None
                 self._note_progress()
                 if not self.skips(entry.step):
@@ -255,6 +263,7 @@ class History:
                 # can compare only their results.
                 if entry.state_sample:
                     self.checks.step, self.checks.provable = entry.step, self.last_run
+                    self.matching.note_match(self.cursor)
                 if not self.retention.settled:
                     self._release_checkpoints(index)
             case View():
@@ -267,6 +276,8 @@ class History:
                     self.restored_at = self.cursor
                 if self.resize and entry.policy and entry.policy.machines != self.resize.base:
                     self.resize = None  # Another `--machines` has replaced it.
+                wish = self.resize or entry.policy
+                self.matching.note_view(entry, wish.machines if wish else len(entry.machines))
                 if shared := as_given(entry.shared):
                     earlier = (each for each in self.shared_folders if each != shared)
                     self.shared_folders = [*earlier, shared]
@@ -311,11 +322,14 @@ class History:
                 self._note_state(entry.commit.step, entry.commit.state)
             case Delivered():
                 self.delivered = entry.step
+            case Matched():
+                self.matching.note_match(entry.step)
             case Break():
                 self.broke_at = self.left_at = entry.step
             case Evaluation():
                 self.evaluations.setdefault(entry.step, {})[entry.key] = index
             case Finish():
+                self.matching.note_match(entry.step)
                 if entry.step == self.left_at:
                     self.broke_at, self._break_compared = entry.step, True
                 self.finished, self.finished_at, self._saved_at_end = True, entry.step, True
@@ -340,10 +354,12 @@ class History:
                 self._served.clear()
             case Resize():
                 self.resize = entry
+                self.matching.note_plan(self.cursor, entry.machines)
             case TakeUp():
                 self.may_lack_commits = True
             case Fork():
                 self.forks.append(entry)
+                self.matching.note_match(entry.step)
                 self.shared_folders, self.proven_folder = [], ""
                 self._clean_halt = self.finished_at = self.failed_pass = None
                 self.job = forked_job_id(self.job, entry)
@@ -368,7 +384,7 @@ class History:
             latest=self.view.policy.keep_checkpoints,
             usable=self.cursor if self.cursor == self.limit else provable,
             pinned=(0, self.origin, *self.named.values()),
-            reach=(provable, *(nan.sound for nan in self.checks.nans)),
+            reach=(provable, self.matching.upto, *(nan.sound for nan in self.checks.nans)),
         )
 
     def _take_break_back(self) -> None:
@@ -407,5 +423,6 @@ class History:
 
     def _note_state(self, step: int, state: StateCheck | None) -> None:
         if state is not None and step >= self.cursor - 1:  # A checkpoint may be recorded later.
+            self.matching.note_state(step, state)
             is_judged = self.start is not None and self.start.harmless is not None
             self.checks.note(step, state, self.last_run, is_judged=is_judged)

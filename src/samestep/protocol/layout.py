@@ -56,8 +56,11 @@ def ranks_by_place(view: View) -> list[range]:
     return [range(end - each.workers, end) for each, end in zip(view.machines, ends, strict=True)]
 
 
-def slots_by_rank(slots: int, world_size: int, ranks: range) -> Spans:
-    """The slots of these neighbouring ranks, in a job that does not balance."""
+def slots_by_rank(slots: int, world_size: int, ranks: range, without: int | None = None) -> Spans:
+    """The slots of these neighbouring ranks, if all but `without` hold their even share."""
+    if without is not None:
+        start, stop = (each - (each > without) for each in (ranks.start, ranks.stop))
+        return slots_by_rank(slots, world_size - 1, range(start, stop)) if start < stop else ()
     first, last = (tree.cut(slots, world_size, rank) for rank in (ranks[0], ranks[-1]))
     return tree.joined([(first.start, last.stop)])
 
@@ -78,19 +81,23 @@ class MachineLayout:
         following: tuple[int, ...] = (),
         schedule: Schedule = FEW_HOPS,
         loads: bytes = b"",
+        survivor: int | None = None,
     ) -> None:
-        self.given = slots, counts, following, schedule, loads
+        self.given = slots, counts, following, schedule, loads, survivor
+        self.survivor = survivor  # As in `View`, while that rank waits.
         self.slots, self.counts, self.following = slots, counts, following
         self.view = among_contributors(view, following)
         # These two are about the whole view: each place's zone, and the places that contribute.
         self.zones = tuple(machine.zone for machine in view.machines)
         self.seats = [at for at, each in enumerate(view.machines) if each.id not in following]
         self.place = self.seats.index(place)
-        self.world_size, self.may_leave_one = view.world_size, may_leave_one(view)
+        self.world_size = view.world_size
         ranks = ranks_by_place(view)
         self.ranks = ranks[place]
         if counts is None:
-            self.slots_by_place = [slots_by_rank(slots, self.world_size, run) for run in ranks]
+            self.slots_by_place = [
+                slots_by_rank(slots, self.world_size, run, survivor) for run in ranks
+            ]
         else:
             self.slots_by_place = shared_slots(
                 slots, view.machines, counts, following, schedule, loads
@@ -103,6 +110,6 @@ class MachineLayout:
         self.slots_by_local_rank = [
             self.own_slots
             if counts is not None
-            else slots_by_rank(slots, self.world_size, range(rank, rank + 1))
+            else slots_by_rank(slots, self.world_size, range(rank, rank + 1), survivor)
             for rank in self.ranks
         ]

@@ -38,6 +38,7 @@ class Tally:
         self.late_metrics: LateMetrics = {}
         self.delivered, self.lagging = 0, False
         self.held: dict[int, Spans] = {}
+        self.admitted_at: dict[int, int] = {}  # See `Vote`.
         self._ranks: dict[str, int] = {}
 
     def add(self, vote: Vote) -> None:
@@ -64,6 +65,7 @@ class Tally:
             self.late_metrics[step] = largest(self.late_metrics.get(step, {}), metrics)
         self.delivered = max(self.delivered, vote.delivered)
         self.lagging |= vote.lagging
+        self._note_admissions(vote.admitted_at)
         self.checked &= vote.checked
         self.dispute = self.dispute or vote.dispute
         self.timing = _slower(self.timing, vote.timing)
@@ -87,13 +89,15 @@ class Tally:
         counts = Counter(each.name for listed in self.lists.values() for each in listed.results)
         return [name for name, count in counts.items() if count > 1]
 
-    def add_rank(self, findings: Findings, timing: Timing) -> None:
+    def add_rank(self, findings: Findings, timing: Timing, admitted_at: int = 0) -> None:
         """Adds what one worker found. Its rank is in `timing`."""
         if findings != self._last_merged:
             compared = "state", "work", "modes", "layers", "layout"
             filled = [name for name in compared if getattr(findings, name)]
             filled += ["names"] * (findings.names is not None)
             self._merge(findings, dict.fromkeys(filled, timing.slowest_rank))
+        if findings.state:
+            self._note_admissions({timing.slowest_rank: admitted_at})
         self.checked &= bool(findings.state)
         self.timing = _slower(self.timing, timing)
 
@@ -116,12 +120,18 @@ class Tally:
             self.held,
             delivered=self.delivered,
             lagging=self.lagging,
+            admitted_at=self.admitted_at,
         )
 
     def holds_each_once(self, slots: int) -> bool:
         """Whether each of the step's slots went to exactly one of the workers that voted."""
         spans = sorted(span for held in self.held.values() for span in held)
         return [0, *(stop for _, stop in spans)] == [*(start for start, _ in spans), slots]
+
+    def _note_admissions(self, theirs: dict[int, int]) -> None:
+        if theirs:
+            both = sorted((step, rank) for rank, step in (self.admitted_at | theirs).items())
+            self.admitted_at = {rank: step for step, rank in both[:2]}
 
     def _merge(self, theirs: Findings, ranks: dict[str, int]) -> None:
         def between(field: str) -> str:

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from samestep.core.errors import JobFailed, UsageError
 from samestep.core.messages.agents import Action
-from samestep.core.messages.workers import Admit, Compared, Go, Left, PassFailed
+from samestep.core.messages.workers import Admit, Go, Left, PassFailed
 from samestep.core.order.order import Order
 from samestep.core.reduce.work import Work
 from samestep.data.feed import Feed
@@ -197,8 +197,7 @@ class Loop:
     def _attempt(self, body: Body, step: Step, run: BodyRun, go: Go) -> Any:
         """Returns what the body returned, once the step is committed."""
         session, self_check, value, work = self._session, self.self_check, None, None
-        gives_soon = go.saves_soon or (go.records and go.check)
-        session.snapshots.expect(self_check.snapshot_size if gives_soon else 0)
+        session.snapshots.expect(self_check.snapshot_size if go.saves_soon else 0)
         saves = go.save or self_check.has_names
         if step.number and saves:  # The body may change them.
             session.give_carried(step.number)
@@ -223,8 +222,6 @@ class Loop:
             self_check.look_outside(surely=thorough or go.save)
             why = "A body may run twice"
             now = self_check.require_unchanged("the body", why) if thorough else self_check.look()
-            if go.records:
-                session.queue(Compared(go.run), session.snapshot(step.number))
         busy_s = time.perf_counter() - self._resumed_at - session.waited_s
 
         def computed() -> bool:

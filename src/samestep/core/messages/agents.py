@@ -232,6 +232,8 @@ class Vote(Record, frozen=True, tag=True):
     held: dict[int, Spans] = field(default_factory=dict)  # By place, its workers' slots, unmerged.
     delivered: int = 0  # As `Delivered.step`, but of these machines' workers alone.
     lagging: bool = False  # A worker follows alone, so its metrics will be late.
+    # By rank, the step at which a worker got its state. It has the earliest two that digested it.
+    admitted_at: dict[int, int] = field(default_factory=dict)
 
 
 class Stall(Record, frozen=True):
@@ -286,7 +288,9 @@ class LoopProgress(Record, frozen=True):
     passing: tuple[int, ...] = ()  # Ranks that are in a pass.
     owing: bool = False  # A worker that follows alone has passes that it has yet to begin.
     since: int | None = None  # The earliest step from which a worker here has run every pass.
-    recorded_from: int | None = None  # If one worker alone has `holds`. See `member.recording`.
+    # As in `Vote`, but by local rank, and of the workers that have the state that it `holds`.
+    admitted_at: dict[int, int] = field(default_factory=dict)
+    needs_own_slots: bool = False  # The step function has failed when it had a survivor's too.
 
 
 class Following(Record, frozen=True):

@@ -84,6 +84,8 @@ class Status(Struct, kw_only=True):
     checkpoints_seen: bool = True
     named: dict[str, int] = {}  # The step of each checkpoint that the program has named.
     nans: dict[str, int] = {}  # Keys of the state that turned NaN, and when that was first seen.
+    # The first step whose pass no second worker has matched. The job must replay from there.
+    unmatched_from: int | None = None
     job: str = ""
     run: int = 1  # The number of the open run, or else of the last.
     run_is_open: bool = True

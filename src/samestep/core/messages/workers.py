@@ -55,7 +55,6 @@ class Go(Record, frozen=True, tag=True):
     likely: Span = (0, 0)  # and those that are worth reading ahead.
     save: bool = False  # A checkpoint is made of this step's state.
     saves_soon: bool = False  # This worker is likely to be asked for its state before long.
-    records: bool = False  # If it digests the state, it is to send that as `Compared`.
 
 
 class Result(Record, frozen=True, tag=True):
@@ -130,12 +129,6 @@ class Waiting(Record, frozen=True, tag=True):
     may_contribute: bool = False  # Another thread may yet do so.
 
 
-class Compared(Record, frozen=True, tag=True):
-    """Comes with the state whose digests the run's `Done` will have."""
-
-    run: int
-
-
 class Done(Record, frozen=True, tag=True):
     run: int
     findings: Findings
@@ -184,6 +177,6 @@ Given = Donation | CarriedBytes
 ToWorker = (
     Go | Slots | Result | Committed | Give | Admit | ExitOrder | Grant | Answer | Met | MetricRows
 )
-OfRun = Contribution | SlotClaim | Waiting | Compared | Done
+OfRun = Contribution | SlotClaim | Waiting | Done
 OfLoop = Began | Meet | Left | PassFailed | RowsTaken
 FromWorker = Joined | OfRun | OfLoop | Given | Unhurried | Ending | Crashing | Wanted | Evaluated

@@ -53,6 +53,10 @@ class CheckpointSchedule:
         every_s = min(policy.checkpoint_every_s, _RETRY_S if self._failing_since else inf)
         return is_free and abs(date - last) >= every_s
 
+    def hasten(self) -> None:
+        """Makes the next checkpoint due at once."""
+        self._tried_at = -inf
+
     def begin(self, step: int, date: float, *, essential: bool) -> None:
         self.step, self.essential, self._tried_at = step, essential, date
         self._draft = None if step else Checkpoint(0, 0, date)

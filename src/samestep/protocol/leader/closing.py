@@ -5,20 +5,21 @@ from typing import Final, Literal
 
 from msgspec.structs import replace
 
-from samestep.core.entries import Checkpoint, Entry, Finish, Fork, View
+from samestep.core.entries import Checkpoint, Entry, Finish, Fork, Matched, View
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Action
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.layout import among_contributors
-from samestep.protocol.leader import carried, proofs
+from samestep.protocol.leader import carried, proofs, survivor
 from samestep.protocol.leader.commits import (
     make_commit,
     result_mismatch,
     state_check,
     state_mismatch,
 )
+from samestep.protocol.leader.roll_call import EndOfView
 from samestep.protocol.leader.stopping import Stopping, settles
-from samestep.protocol.leader.term import Term
+from samestep.protocol.leader.term import Sharing, Term
 from samestep.protocol.tally import Tally
 
 
@@ -27,11 +28,12 @@ class Closed(Enum):
 
 
 REPLAYED: Final = Closed.REPLAYED
+_TO_MATCH = EndOfView("to match the passes that only one worker has run", planned=True)
 
 
 def close_step(
     term: Term, view: View, tally: Tally, stopping: Stopping, *, resizing: bool, self_test: bool
-) -> Entry | Literal[Closed.REPLAYED] | None:
+) -> Entry | EndOfView | Literal[Closed.REPLAYED] | None:
     """Returns None while the step must stay open. Raises `MustHalt`."""
     history, directive, policy = term.history, term.directive, term.roster.policy
     step = directive.step
@@ -40,13 +42,21 @@ def close_step(
     if mismatch := state_mismatch(history, term.recorded_state(step), tally):
         raise proofs.refuted(history, step, mismatch, term.member_heartbeats)
     stopping.require_proof(step)
+    is_owed = step - 1 in history.matching.owed and term.recorded_state(step) is not None
+    if is_owed and tally.checked and history.is_matched(step, tally.admitted_at.values()):
+        return Matched(step)
     if settles(term, step) and (checkpoint := term.checkpoint_schedule.confirm()):
         return checkpoint
-    if _must_save_first(term, view, tally, stopping):
+    if step >= view.ahead and _must_save_first(term, view, tally, stopping):
         return None
     if directive.action is Action.CLOSE:
         stops = stopping.saved is not None or view.stands_for
         finishes = not stops and step == history.limit != policy.until
+        if finishes and history.matching.upto < step:
+            if not term.stop_requested:
+                term.matches_at = step
+                return _TO_MATCH
+            finishes = False
         delivered = term.delivery.close(stops=term.stop_requested or not finishes)
         if delivered or term.delivery.is_pending:
             return delivered
@@ -67,6 +77,9 @@ def close_step(
     )
     recorded = term.recorded(step)
     mismatch = result_mismatch(history, recorded, commit, tally, term.port.read) if recorded else ""
+    if mismatch and step < view.ahead:  # The program's results may only depend on its rank.
+        term.sharing = Sharing.DIFFERS
+        return EndOfView(f"without rank {view.survivor}, {mismatch}")
     if mismatch:
         raise proofs.refuted(history, step, mismatch, term.member_heartbeats)
     if step < history.cursor:
@@ -77,7 +90,10 @@ def close_step(
         commit = replace(commit, pacing=term.pace.known)
     if directive.action is Action.SKIP:
         return commit
-    disputed = bool(tally.dispute)
+    disputed = bool(tally.dispute) or survivor.needs_trial(term, tally, commit.state)
+    if not disputed and survivor.should_wait(term, tally, commit.state):
+        term.matches_at = step
+        return _TO_MATCH
     return proofs.trial_of(commit, history, disputed=disputed, self_test=self_test) or commit
 
 

@@ -52,7 +52,11 @@ def make_commit(
 
 def state_check(tally: Tally, history: History) -> StateCheck | None:
     """What may be recorded of the state, which takes every rank's digests."""
-    return _found_state(tally, history) if tally.checked else None
+    if not tally.checked:
+        return None
+    unmatched = not history.is_matched(tally.step, tally.admitted_at.values())
+    alone = len(tally.admitted_at) < 2
+    return replace(_found_state(tally, history), unmatched=unmatched, alone=alone)
 
 
 def _found_state(tally: Tally, history: History) -> StateCheck:

@@ -41,6 +41,7 @@ def may_cover(history: History, policy: Policy) -> bool:
     """Whether the job may go on without some of its ranks, as far as the ledger says."""
     balances = history.start is not None and history.start.balance
     settled = history.trial is None and history.broke_at is None and not history.finished
+    settled &= history.view is None or history.view.ahead != history.cursor
     return balances and settled and history.cursor > 0 and policy.recover is not Recover.ORIGIN
 
 

@@ -69,6 +69,10 @@ class Leader:
         return (is_roll_call and self._arrivals.waiting_for) or self._phase.waiting_for
 
     @property
+    def is_between_views(self) -> bool:
+        return isinstance(self._phase, RollCall) or self._phase.is_parting
+
+    @property
     def lacks_machines(self) -> bool:
         """Whether an agent that this leader does not hear might let the job go on."""
         waits = isinstance(self._phase, RollCall) and self._phase.lacks_machines

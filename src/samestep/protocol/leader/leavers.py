@@ -35,7 +35,4 @@ def reason_to_stay(answers: Sequence[Heartbeat]) -> str:
         return failed[0].trouble or "a pass failed"
     if any(each.loop.left for each in answers):
         return "the program left its loop"
-    holders = [each for each in answers for trust in each.trust if trust]
-    if len(holders) == 1 and holders[0].loop.recorded_from is not None:
-        return holders[0].trouble or "one worker is left"
     return "a new worker has passes to make up" * any(each.loop.owing for each in answers)

@@ -151,7 +151,13 @@ class Monitor:
         elif len(stalls) == len(heartbeats) and directive.action is not Action.FINISH:
             about = suspects(stalls, tally.doubled_names())
             if all(stall.about == about for stall in stalls):
-                diagnose(stalls, step=directive.step)
+                try:
+                    diagnose(stalls, step=directive.step)
+                except MustHalt:
+                    if directive.step >= self._view.ahead:
+                        raise
+                    self._term.note_sharing_fails()
+                    self.fault = "the step function does not compute all of `step.parts`"
             elif about != directive.about:
                 self._term.tell_all(replace(directive, about=about))
 

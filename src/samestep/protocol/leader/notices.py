@@ -81,8 +81,9 @@ def _about_entry(history: History, entry: Entry) -> Iterator[str]:
             )
         case View() if entry.ahead:
             yield (
-                "one worker is left, so its state must be compared with a replay. New workers "
-                f"run the loop's pass for step {spell(range(entry.start, entry.ahead))} again"
+                f"one worker is left, so its state must be compared with a replay. Rank "
+                f"{entry.survivor} waits while the others run step "
+                f"{spell(range(entry.start, entry.ahead))} again"
             )
         case View() if entry.cut_short:
             yield _about_lost_passes(history, entry)

@@ -193,6 +193,12 @@ def refuted(history: History, step: int, what: str, heartbeats: Sequence[Heartbe
         "`step.replayed` is false"
     )
     remedy = " To go on with a changed program, use `samestep fork`." * history.edited
+    if (owed := history.matching.owed) and step > owed.start:
+        remedy += (
+            f" One worker alone stood behind the states after step {owed.start}, so its rank may "
+            "have changed `state` as the others do not. To go on from before that, use "
+            f"`samestep fork --at {owed.start}`."
+        )
     if would_lack_modes(history, step):
         remedy += (
             " Releases up to 0.2 did not save the modes of layers. If the loop changes one, "

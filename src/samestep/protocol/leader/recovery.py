@@ -10,7 +10,6 @@ from samestep.core.errors import Exit
 from samestep.core.messages.agents import Heartbeat, Trust
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History
-from samestep.protocol.layout import may_leave_one, ranks_by_place
 from samestep.protocol.leader import carried
 from samestep.protocol.leader.proofs import least_trust
 from samestep.protocol.old_runs import would_lack_modes
@@ -32,6 +31,7 @@ class Recovery(NamedTuple):
     unproven: bool = False
     ahead: int = 0
     failed_pass: int | None = None
+    survivor: int | None = None
 
     @property
     def is_initial(self) -> bool:
@@ -71,7 +71,15 @@ def latest_restore(history: History, policy: Policy, heartbeats: Sequence[Heartb
         provable = history.checks.provable
     if (failed := _failed_pass(history, heartbeats)) is not None:
         provable = min(provable, failed)
+    if policy.replay_from is None:
+        provable = min(provable, history.matching.upto)
     return min(latest_start(history, policy), max(provable, history.origin))
+
+
+def ends_unmatched(history: History) -> bool:
+    """Whether the last state is saved, and only a replay is missing for the job to finish."""
+    is_saved = history.cursor == history.limit and history.cursor in history.checkpoints
+    return is_saved and history.matching.upto < history.cursor
 
 
 def _failed_pass(history: History, heartbeats: Iterable[Heartbeat]) -> int | None:
@@ -115,6 +123,8 @@ def _begins_again(history: History, policy: Policy) -> bool:
     """Whether a resume replays from the first step, which rebuilds what is outside `state`."""
     young = history.cursor - history.origin <= _AFTER_HALT_STEPS or history.run_s <= _AFTER_HALT_S
     latest = min(latest_start(history, policy), history.checks.provable)
+    if ends_unmatched(history) and carried.is_lost(history, policy, history.matching.upto, ()):
+        return True
     if history.cursor != history.limit and would_lack_modes(history, latest):
         # If that fails, the old release may itself have resumed the job without them.
         return policy.recover is Recover.ORIGIN or (young and not history.refuted)
@@ -182,9 +192,6 @@ def plan_recovery(
     failing = [each for each in old if each and each.loop.rewind]  # These may be left out.
     last = latest_restore(history, policy, answers + failing)
     live, holders = (-1, []) if failing else _live_state(history, machines, heartbeats, policy)
-    carries = carried.is_lost(history, policy, last, ())
-    if _is_uncompared(history, live, heartbeats, carries=carries):  # Unless there is no other.
-        live = -1 if newest_checkpoint(history, heartbeats, 0, last) else live
     stateless = carried.needs_no_checkpoint(history)
     if found := newest_checkpoint(
         history, heartbeats, max(live + 1, last if stateless else 0), last
@@ -196,8 +203,6 @@ def plan_recovery(
     comparable = history.cursor and history.first_start and history.first_start.code
     initial = history.checkpoints.get(0) if comparable else None
     if live >= 0:
-        if (compared := _recorded_from(history, live, machines, heartbeats)) is not None:
-            return plan(compared, StateSource.LIVE, None, holders)._replace(ahead=live)
         # A live state of step 0 may be a fresh one that nobody has compared with the ledger yet.
         expected = initial.digest if initial and live == 0 else None
         return plan(live, StateSource.LIVE, expected, holders)
@@ -206,7 +211,7 @@ def plan_recovery(
     if history.cursor and (patient or any(each.process.disk_trouble for each in answers)):
         return None
     rebuilds = _begins_again(history, policy) and bool(history.checks.unsaved)
-    must_prove = history.edited or history.refuted or history.trial
+    must_prove = history.edited or history.refuted or history.trial or ends_unmatched(history)
     if not (must_prove or rebuilds or policy.recover is Recover.ORIGIN):
         found = newest_checkpoint(history, heartbeats, last, latest_start(history, policy))
     if found:
@@ -223,66 +228,6 @@ def plan_recovery(
             "they cannot be replayed here. Bring a checkpoint back, or fork again.",
         )
     return plan(0, StateSource.FRESH, initial.digest if initial else None, [machines[0]])
-
-
-def _recorded_from(
-    history: History, live: int, machines: Sequence[Machine], heartbeats: Mapping[int, Heartbeat]
-) -> int | None:
-    """The step from which new workers are to replay, to be compared with a lone survivor.
-
-    Its recording is of no use if the ranks' slots change. A step on trial has just been compared.
-    """
-    view = history.view
-    if view is None or live <= history.checks.step or history.trial:
-        return None
-    members = (heartbeats[each.id] for each in view.machines if each.id in heartbeats)
-    survivor, *others = (each for each in members if each.holds == live)
-    new = replace(view, machines=tuple(machines))
-    if others or new.world_size != view.world_size:
-        return None
-    was, now = (ranks_by_place(x)[x.machines.index(survivor.machine)] for x in (view, new))
-    start = survivor.loop.recorded_from
-    if start is None or was != now:
-        return None
-    rank = was[survivor.trust.index(Trust.TRUSTED)]
-    return None if _has_replayed(history, live, rank, heartbeats) else start
-
-
-def _has_replayed(
-    history: History, live: int, survivor: int, heartbeats: Mapping[int, Heartbeat]
-) -> bool:
-    """Whether a new worker has come to the last pass. One that is in it or past it goes on.
-
-    If that pass has cost its rank a second worker, it may cost every one, and is given up.
-    """
-    there = [each for each in heartbeats.values() if each.step == live]
-    has_begun = any({*each.loop.cut_short} - {survivor} for each in there)
-    has_begun |= any(Trust.COMPUTE_UNTESTED in each.trust for each in there)
-    return has_begun and any(each.ahead == live for each in history.recent_views)
-
-
-def _is_uncompared(
-    history: History, live: int, heartbeats: Mapping[int, Heartbeat], *, carries: bool
-) -> bool:
-    """Whether faults have left one worker, whose state nobody has compared.
-
-    If one fault could do that when the last step ran, the survivor has a recording. With `balance`,
-    one worker may go on alone in any case. The job goes back for the last pass alone only once,
-    since that pass may kill the others every time, and not if the survivor `carries` data without
-    which it would halt.
-    """
-    view, start = history.view, history.start
-    if view is None or start is None or start.balance:
-        return False
-    last_ran = next((x for x in reversed(history.recent_views) if x.start < live), view)
-    if may_leave_one(view) and (may_leave_one(last_ran) or carries):
-        return False
-    if 1 in (view.world_size, last_ran.world_size):
-        return False  # No other rank has had a state of its own.
-    members = (heartbeats[each.id] for each in view.machines if each.id in heartbeats)
-    trusts = [trust for each in members for trust in each.trust if trust >= Trust.UPDATE_UNTESTED]
-    is_excused = carries or start.settings.stateless or live <= history.restored_at
-    return trusts == [Trust.TRUSTED] and live > history.checks.step + is_excused
 
 
 def _live_state(

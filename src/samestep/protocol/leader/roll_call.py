@@ -23,7 +23,7 @@ from samestep.core.reduce.spec import spell
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import first_job_id
 from samestep.protocol.layout import ranks_by_place
-from samestep.protocol.leader import carried, unstarted
+from samestep.protocol.leader import carried, survivor, unstarted
 from samestep.protocol.leader.cover import Cover
 from samestep.protocol.leader.leavers import Leavers, reason_to_stay
 from samestep.protocol.leader.proofs import least_trust, rank_to_restart
@@ -67,6 +67,8 @@ class RollCall:
                 "the program's body fails on a rank that has no part, so from now on the job waits "
                 "for a machine that is late. With `balance`, `step.parts` may be empty"
             )
+        if any(each.loop.needs_own_slots for each in term.member_heartbeats):
+            term.note_sharing_fails()
         # The members whose answers are not waited for.
         self._excused = {*end.late, *term.directive.following} if cover.is_allowed else set()
         self._agent_by_home = {each.home: agent for agent, each in members.items()}
@@ -131,14 +133,16 @@ class RollCall:
         if recovery is None and not self._all_answered(set(self._members)):
             self._wait_for_answers(self._unanswered)
             return None
-        recovery = recovery or self._plan(machines, patient=patient)
+        if recovery is None and (recovery := self._plan(machines, patient=patient)):
+            recovery = survivor.with_replay(self._term, machines, recovery)
         if recovery is None:
             self._wait_for("a machine that holds a checkpoint")
             return None
         carried.check_fork(self._history, roster.policy)
         answers = (roster.heartbeats.get(each.id) for each in machines)
         kept = [each for each in answers if each and each.step == recovery.start]
-        is_live = recovery.source is StateSource.LIVE  # Such a plan has been checked.
+        # A plan that keeps live workers has been checked.
+        is_live = recovery.source is StateSource.LIVE or bool(recovery.ahead)
         if not is_live and carried.is_lost(self._history, roster.policy, recovery.start, kept):
             raise carried.refusal(self._history, self._full_reason())
         if is_live and (ranks := self._passing_leavers(machines)):
@@ -233,8 +237,7 @@ class RollCall:
         if is_known and (view := self._view_to_stop(what, {each.machine for each in stuck})):
             return view
         if unstarted.ends_stop(term, answers):
-            can_compare = sum(each.trust.count(Trust.TRUSTED) for each in answers) > 1
-            if is_known and can_compare and (view := self._view_to_stop(what)):
+            if is_known and (view := self._view_to_stop(what)):
                 return view
             self._wait_for(what)
         return None
@@ -273,6 +276,8 @@ class RollCall:
         history, policy = self._history, self._roster.policy
         heartbeats = self._roster.within_reach(machines)
         if not self._cover.is_allowed or any(x.loop.rewind for x in self._term.member_heartbeats):
+            return None
+        if self._term.matches_at == history.cursor:
             return None
         heard = [
             each for each in machines if each.id not in self._members or self._answered(each.id)
@@ -316,8 +321,9 @@ class RollCall:
             if view.ahead == start:  # That view was to run the pass again, and so reported none.
                 trusts = zip_longest(ranks, heartbeat.trust if heartbeat else ())
                 arrived = heartbeat is not None and heartbeat.step == start
-                least = Trust.COMPUTE_UNTESTED if arrived else Trust.TRUSTED
-                lost.update(rank for rank, trust in trusts if (trust or Trust.NO_STATE) < least)
+                lost.update(
+                    x for x, trust in trusts if not (trust and (arrived or x == view.survivor))
+                )
             if machine in staying:
                 continue
             if heartbeat is None or not self._is_answer(heartbeat):

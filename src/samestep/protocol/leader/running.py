@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from samestep.core.entries import Commit, Entry, Recover, StateSource, Timing, View
+from samestep.core.entries import Commit, Entry, Matched, Recover, StateSource, Timing, View
 from samestep.core.messages.agents import (
     Action,
     Directive,
@@ -23,6 +23,7 @@ from samestep.protocol.leader.monitor import Monitor
 from samestep.protocol.leader.recovery import reason_to_go_back
 from samestep.protocol.leader.roll_call import EndOfView
 from samestep.protocol.leader.stopping import Stopping
+from samestep.protocol.leader.survivor import STOP_STEPS
 from samestep.protocol.leader.term import Term
 from samestep.protocol.tally import Tally
 
@@ -36,6 +37,10 @@ class Running:
         self._tally = Tally(view.number, view.start)
         self._witness: int | None = None
         self._hashes = False
+        self._parting: EndOfView | None = None  # It waits until the ranks have compared states.
+        # A machine that may be left alone needs a checkpoint, from which its passes can be matched.
+        self._lacks_copy = may_leave_one(view) and term.history.cursor > 0 and self._has_state
+        self._lacks_copy &= not all(each.files for each in term.member_heartbeats)
         self._untested = bool(view.needy) or (
             proofs.least_trust(term.member_heartbeats) <= Trust.COMPUTE_UNTESTED
         )
@@ -54,7 +59,11 @@ class Running:
         if term.checkpoint_schedule.step is not None and self._all_voted:
             checkpoint = f"the checkpoint of step {term.checkpoint_schedule.step}"
             return ", and ".join(filter(None, (checkpoint, term.deadlines.waiting_for)))
-        return term.deadlines.waiting_for
+        return term.deadlines.waiting_for or "the ranks to compare their states" * self.is_parting
+
+    @property
+    def is_parting(self) -> bool:
+        return self._parting is not None
 
     def welcome(self, heartbeat: Heartbeat) -> None:
         if heartbeat.policy != self._term.roster.policy and not heartbeat.enlisted:
@@ -92,6 +101,8 @@ class Running:
         if self._may_admit and not monitor.fault:
             return self._admit()
         if review:
+            if term.stop_requested and self._view.ahead - term.directive.step > STOP_STEPS:
+                return EndOfView("the job stops before its replay has ended", planned=True)
             if not monitor.fault and (end := self._review.follower_needed()):
                 return end
             self._resizing = term.roster.should_resize(self._view.machines, term.wanted_machines)
@@ -102,11 +113,12 @@ class Running:
             if entry := monitor.review(self._opened_serial, self._tally, all_voted=self._all_voted):
                 return entry
         if self._all_voted and self._agreement.has_heard(self._cover.contributors):
+            if self._parting is not None:
+                return self._part(self._parting)
             slots = term.directive.slots
             if term.directive.action is Action.RUN and not self._tally.holds_each_once(slots):
                 return EndOfView(f"a slot of step {self._tally.step} was not computed exactly once")
             self._tally.checked &= not self._cover.owes_passes
-            self._resizing &= self._tally.checked or not self._narrows
             testing = term.directive.step == self._self_test_step and not term.stop_requested
             late = self._cover.following if self._cover.owes_passes else ()
             term.delivery.voted(self._tally, late)
@@ -118,8 +130,6 @@ class Running:
                 resizing=self._resizing,
                 self_test=testing,
             )
-            if isinstance(closed, Commit) and self._swaps_after_votes and (end := self._swap()):
-                return end
             if isinstance(closed, Commit) and (written := self._tally.findings.written):
                 new = (name for name in written if name not in term.history.written)
                 closed = replace(closed, written=tuple(new))
@@ -145,11 +155,18 @@ class Running:
         if work := self._tally.findings.work:
             for agent in self._unproven_followers():
                 term.port.send(agent, KnownWork(step - 1, work))
-        if end := self._change_of_machines(step):
+        if (end := self._change_of_machines(step)) and self._leaves_one(end):
+            self._parting = end
+            term.roster.keep_slow()  # A fault in the meantime calls a swap off.
+        elif end:
             term.announce(replace(term.directive, step=step))
             return end
         followers, policy, date = cover.following, term.roster.policy, term.port.date()
-        due = step == term.history.cursor and term.checkpoint_schedule.due(policy, date)
+        is_new = step == term.history.cursor and self._parting is None
+        if is_new and self._lacks_copy and not (followers or term.history.matching.owed):
+            self._lacks_copy = False
+            term.checkpoint_schedule.hasten()
+        due = is_new and term.checkpoint_schedule.due(policy, date)
         if term.balances:
             size = sum(each.common_size for each in self._tally.lists.values())
             overdue = cover.has_held_up(date, due=due or self._resize_is_due)
@@ -180,20 +197,25 @@ class Running:
         return len(self._tally.machines) == voters and not self._tally.unlisted
 
     @property
-    def _narrows(self) -> bool:
-        """Whether a resize is to leave one machine, whose state must first meet the others'."""
-        return self._term.wanted_machines == 1 < len(self._view.machines)
+    def _has_state(self) -> bool:
+        start = self._term.history.start
+        return start is not None and not start.settings.stateless
 
-    @property
-    def _may_leave_one(self) -> bool:
-        return may_leave_one(self._view) and not self._term.balances
+    def _leaves_one(self, end: EndOfView) -> bool:
+        """Whether a resize or a swap may leave one worker, whose last passes none could match."""
+        sizes = [each.workers for each in self._view.machines if each.id not in end.leaving]
+        narrows = end.resize and self._term.wanted_machines == 1 and 1 in sizes
+        return self._has_state and (narrows or (bool(end.leaving) and sizes == [1]))
 
-    @property
-    def _swaps_after_votes(self) -> bool:
-        """A machine that may leave one worker behind goes when its vote has compared the states."""
-        step = self._term.directive.step
-        is_plain = not (self._resizing or self._untested or self._needs_all(step))
-        return self._may_leave_one and is_plain and step > self._view.start
+    def _part(self, end: EndOfView) -> Matched | EndOfView:
+        """Call when the ranks have compared their states, without running the step."""
+        term, step, machines = self._term, self._tally.step, self._view.machines
+        is_matched = term.history.is_matched(step, self._tally.admitted_at.values())
+        if is_matched and term.history.matching.upto < step:
+            return Matched(step)
+        term.roster.replace_slow([each for each in machines if each.id in end.leaving], machines)
+        term.unbegun = step
+        return end
 
     def _saves_replay(self, step: int, date: float) -> bool:
         """Whether a long replay is due for a checkpoint, from which a resume could go on."""
@@ -232,7 +254,7 @@ class Running:
             if term.roster.lost(follower):
                 return EndOfView(f"the machine at {follower.address} went silent")
         is_free = step == term.history.cursor and not self._needs_all(step)
-        return self._swap() if is_free and not self._may_leave_one else None
+        return self._swap() if is_free else None
 
     def _swap(self) -> EndOfView | None:
         """Ends the view if spares should take the places of machines that stay slow."""
@@ -285,14 +307,16 @@ class Running:
 
     def _directive_for(self, step: int) -> Directive:
         term, history, policy = self._term, self._term.history, self._term.roster.policy
-        if step == history.limit:
+        if self._parting is not None:
+            action = Action.CLOSE
+        elif step == history.limit:
             action = Action.FINISH if history.finished else Action.CLOSE
         elif self._stopping.closes:
             action = Action.CLOSE
         else:
             action = Action.SKIP if history.skips(step) else Action.RUN
         ends_here = action in (Action.CLOSE, Action.FINISH) and self._stopping.saved is None
-        if ends_here or not history.begun:
+        if (ends_here and self._parting is None) or not history.begun:
             term.checkpoint_schedule.insist(step, term.roster.heartbeats, term.port.date())
         recorded, witnessed = term.recorded(step), proofs.needs_witness(history, self._view, step)
         # A replay lets the program skip parts of a pass that has run before. It must not if that
@@ -300,7 +324,10 @@ class Running:
         decisive = step + 1 in history.evaluations or step + 1 == history.left_at
         # But in `samestep replay` no pass is the job's own, and none may write over its files.
         rerun = policy.replay_from is not None
-        ended = max(history.checks.step, self._view.ahead - 1)  # All have ended the passes below.
+        ahead, matched = self._view.ahead, history.matching.upto
+        ended = min(history.checks.step, matched)  # All have ended the passes below.
+        if not (history.matching.owed or term.balances):
+            ended = max(ended, ahead - 1)
         cover, routing = self._cover, term.routing_choice.routing
         return Directive(
             term.directive.term,
@@ -311,19 +338,20 @@ class Running:
             slots=recorded.slots if recorded else history.slots,
             replayed=step < history.cursor,
             admit=self._admitting,
-            save=term.checkpoint_schedule.step == step,
+            save=term.checkpoint_schedule.step == step >= ahead,
             routing=replace(routing, trial=None) if cover.following else routing,
             check=policy.keeps(step)
             or self._nears_stop
-            or self._narrows
-            or (step == self._self_test_step and not term.balances)
+            or action is Action.CLOSE
+            or matched < ahead <= step
+            or (step == self._self_test_step and (not term.balances or may_leave_one(self._view)))
             or term.recorded_state(step) is not None
             or (term.balances and cover.must_check(step)),
             pass_done=rerun or (step < ended and not decisive),
             last=step == history.limit,
             needs_witness=witnessed,
             witness=self._witness if witnessed else None,
-            counts=term.pace.counts if term.balances else None,
+            counts=term.pace.counts if term.balances and step >= ahead else None,
             following=cover.following,
             loads=term.pace.loads if cover.following else b"",
             covers=cover.is_on(step) and self._view.source is StateSource.LIVE,
@@ -343,8 +371,8 @@ class Running:
         term, tally, now = self._term, self._tally, self._term.port.now()
         term.deadlines.passed(term.directive.step, now - self._opened_at, term.roster.policy)
         term.roster.step_passed(self._cover.contributors, replay=term.directive.replayed)
-        if term.directive.action is Action.RUN:
-            self._untested &= term.directive.step < self._view.ahead
+        if term.directive.action is Action.RUN and term.directive.step >= self._view.ahead:
+            self._untested = False
             if term.directive.witness is not None or term.directive.check:
                 self._cover.proved((term.directive.term, term.directive.serial + 1))
             term.pace.learn(

@@ -40,7 +40,7 @@ class Stopping:
         """`checked` says that every rank digested its state at the step before, if it had one."""
         term, history, until = self._term, self._term.history, self._term.roster.policy.until
         first = step == self._view.start
-        if step < self._view.ahead:  # The survivor's recording can only run these steps.
+        if step < self._view.ahead:  # No checkpoint can be made without the survivor.
             self.closes = False
         elif self.saved is not None or (until is not None and step >= until):
             self._save_or_close(step)
@@ -88,7 +88,8 @@ class Stopping:
         So it gets one try, and none if it has missed a deadline or lacks a machine.
         """
         term, view = self._term, self._view
-        is_wanted = step > 0 and view.source is StateSource.LIVE and self._lacks_step_before(step)
+        is_live = view.source is StateSource.LIVE or view.ahead > 0
+        is_wanted = step > 0 and is_live and self._lacks_step_before(step)
         is_doubtful = term.stop_tried == step or term.deadlines.was_missed_at(step)
         if tries := is_wanted and not is_doubtful and not view.stands_for:
             term.stop_tried = step

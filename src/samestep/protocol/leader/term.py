@@ -1,5 +1,7 @@
 """What a leader keeps for its whole term, and how it tells the agents what to do."""
 
+from enum import Enum, auto
+
 from msgspec.structs import replace
 
 from samestep.core.entries import Commit, Machine, StateCheck, View
@@ -13,6 +15,14 @@ from samestep.protocol.leader.pace import Pace
 from samestep.protocol.leader.roster import Roster
 from samestep.protocol.leader.routing.choice import RoutingChoice
 from samestep.protocol.ports import LeaderPort
+
+
+class Sharing(Enum):
+    """What is known of the other ranks' computing a survivor's slots beside their own."""
+
+    WORKS = auto()
+    FAILS = auto()
+    DIFFERS = auto()
 
 
 class Term:
@@ -38,6 +48,8 @@ class Term:
         self.stop_requested = False
         self.stop_tried: int | None = None  # The first step of a view that a stop has waited for.
         self.unbegun: int | None = None  # The next step, until a directive lets workers begin it.
+        self.sharing = Sharing.WORKS
+        self.matches_at: int | None = None  # The last step that was held up for a survivor's sake.
         self.commit_us = 0  # How long the ledger took over the last entry.
         self.take_members()
 
@@ -77,6 +89,15 @@ class Term:
         for agent, _ in self.invitations.open.items() - before.items():
             self.reply(roster.heartbeats[agent], None)
         return self.invitations.are_ready(roster.heartbeats, roster.policy)
+
+    def note_sharing_fails(self) -> None:
+        if self.sharing is not Sharing.FAILS:
+            self.port.warn(
+                "the step function fails when a rank also has the parts of another, so the passes "
+                "of the one worker that was left cannot be matched now. At its end the job replays "
+                "every step from here. To avoid that, loop over `step.parts`"
+            )
+        self.sharing = Sharing.FAILS
 
     # What the ledger holds about a step.
 

@@ -57,13 +57,12 @@ class Assignments:
         witness: bool,
         fresh: bool,
         once: bool,
-        records: bool,
     ) -> list[Worker]:
         """Starts the body on each worker at this step that needs a new run, and returns those.
 
         With `witness`, one trusted worker of this machine takes part in the directive's proof.
         `fresh` means that the attempt is only now beginning. With `once`, it raises `WouldRepeat`
-        and starts nothing if a worker has run this step's body before. `records` is as in `Go`.
+        and starts nothing if a worker has run this step's body before.
         """
         workers, dealer, now = self._local_workers.all, self._local_workers.dealer, self._port.now()
         self._latest = directive
@@ -79,14 +78,10 @@ class Assignments:
         world_size = layout.world_size
         # The leader cannot know at which step a worker that has followed alone will enter.
         enters = any(x.trust is Trust.UPDATE_UNTESTED and not x.absent for x in workers)
-        # A recording can wait for a worker's successor, but a lost machine may never get one.
-        recording = self._local_workers.recording
-        can_wait = len(layout.view.machines) == 1 and recording and not recording.is_full
-        meets_survivor = step == layout.view.ahead > 0
-        check = directive.check or enters or meets_survivor
-        check |= layout.may_leave_one and not (records and can_wait)
+        check = directive.check or enters
+        stands_in = layout.survivor is not None
         self._lingers = directive.lingers
-        must_check = (claims or meets_survivor) and fresh and check
+        must_check = claims and fresh and check
         due: list[tuple[Worker, Assignment]] = []
         kept: list[tuple[Worker, Assignment]] = []
         for worker in workers:
@@ -102,7 +97,7 @@ class Assignments:
                 directive.pass_done,
                 directive.last,
                 proof if worker.untested or (worker is chosen and not own_slots) else None,
-                layout.own_slots if claims else None,
+                layout.slots_by_local_rank[worker.local_rank] if claims or stands_in else None,
                 claims and layout.all_work,
                 hashes=hashes or (claims and worker is chosen and proof is not None),
             )
@@ -125,15 +120,18 @@ class Assignments:
         for worker, assignment in due:
             self._runs += 1
             slots = () if claims else layout.slots_by_local_rank[worker.local_rank]
-            worker.set_run(WorkerRun(self._runs, assignment, slots, checks=check))
+            worker.set_run(
+                WorkerRun(self._runs, assignment, slots, checks=check, stands_in=stands_in)
+            )
             is_new = thorough or not worker.trusted
             # At a new step, the leader asks for a check if it may ask for a checkpoint next.
             may_save = directive.save or (
                 directive.check and (directive.may_save or not directive.replayed)
             )
             go = Go(self._runs, assignment, check, is_new, save=may_save)
-            if records and worker is workers[0]:
-                go = replace(go, records=True)
+            if stands_in:
+                first = Slots(self._runs, slots, last=True)
+                go = replace(go, first=first, likely=slots[0] if slots else (0, 0))
             if donors and worker is donors[0]:
                 go = replace(go, saves_soon=True)
             if claims:

@@ -145,9 +145,9 @@ class Attempt:
     def try_vote(self) -> None:
         if self.vote is not None or self._pending or self._is_gathering():
             return
-        workers = self._local_workers.present
+        workers = self._voters
         dones = [worker.run.done for worker in workers if worker.run and worker.run.done]
-        if not dones or len(dones) < len(workers):
+        if not self._local_workers.present or len(dones) < len(workers):
             return
         if self._is_short and any(done.findings.names for done in dones):
             return  # A resume from that checkpoint would skip those passes.
@@ -163,12 +163,14 @@ class Attempt:
         own.late_metrics = dict(self._local_workers.late_metrics)
         own.delivered = self._local_workers.delivered
         own.lagging = any(x.absent and x.step is not None for x in self._local_workers.all)
-        own.busy_s[self.layout.place] = max(each.read_us + each.compute_us for each in dones) / 1e6
+        busy_us = max((each.read_us + each.compute_us for each in dones), default=0)
+        own.busy_s[self.layout.place] = busy_us / 1e6
         reduce_us = max(0, round((self._completed_at - self._contributed_at) * 1e6))
         try:
             for worker, done in zip(workers, dones, strict=True):
                 timing = Timing(worker.rank, done.read_us, done.compute_us, 0, reduce_us)
-                own.add_rank(done.findings, timing)
+                assert worker.since is not None
+                own.add_rank(done.findings, timing, worker.since)
                 if worker.trust is Trust.DOUBTED:
                     own.dispute = f"rank {worker.rank} gave other bits for a committed slot"
         except MustHalt as halt:
@@ -210,7 +212,7 @@ class Attempt:
         sample = nsmallest(SAMPLED_KEYS + 1, {spec.name for spec in self._pending})
         awaited: dict[Name, set[int]] = {name: set() for name in sample}
         asked = set(about)
-        workers = self._local_workers.present
+        workers = self._voters
         held = {worker.rank: self._local_workers.slots_of(worker) for worker in workers}
         for rank, run in (
             (worker.rank, worker.run) for worker in workers if worker.run is not None
@@ -239,6 +241,10 @@ class Attempt:
             ),
             threaded=any(x.run and x.run.threaded for x in workers),
         )
+
+    @property
+    def _voters(self) -> list[Worker]:
+        return [worker for worker in self._local_workers.present if not worker.ahead]
 
     @property
     def _is_short(self) -> bool:

@@ -19,6 +19,7 @@ from samestep.core.messages.agents import (
 from samestep.core.messages.evaluation import Answer, Grant
 from samestep.core.messages.metrics import MetricRows
 from samestep.core.reduce.spec import spell
+from samestep.protocol.halt import MustHalt
 from samestep.protocol.layout import contributors, ranks_by_place, vote_team
 from samestep.protocol.member.context import Context
 from samestep.protocol.member.heartbeats import Heartbeats
@@ -140,5 +141,12 @@ class Directives:
         late = [each for each in local_workers.all if each.rank in order.ranks]
         local_workers.rewind |= any(x.in_pass and (order.repeat or x.failed) for x in late)
         for worker in late:
-            local_workers.replace(worker, show_stack=True)
+            try:
+                if order.repeat:  # It lags no other rank, and gets its time in the end.
+                    local_workers.replace(worker, show_stack=True)
+                else:
+                    local_workers.evict(worker)
+            except MustHalt as halt:
+                self._heartbeats.fail(halt)
+                return
             self._heartbeats.abort(f"rank {worker.rank} stayed late and was replaced")

@@ -164,6 +164,9 @@ class Heartbeats:
             self._port.workers.is_at_work(x.local_rank) for x in workers if x.busy or x.evaluating
         ):
             self._worked_at = now
+        # The others lag a survivor only once they have had as long as it took.
+        is_met = context.view is not None and context.view.ahead == context.step
+        lag_s = max(quiet_s - is_met * max((x.head_start_s for x in workers), default=0.0), 0.0)
         asked = idle and context.directive.inquire
         return Activity(
             busy=tuple(worker.rank for worker in present if worker.busy),
@@ -172,7 +175,7 @@ class Heartbeats:
             joining=local_workers.joining,
             passing=any(x.busy and (x.in_pass or x.phase is Phase.READY) for x in present),
             unhurried=self._catching_up() or any(worker.unhurried for worker in workers),
-            waited_s=quiet_s if any(worker.blocked for worker in present) else 0.0,
+            waited_s=lag_s if any(worker.blocked for worker in present) else 0.0,
             idle=idle,
             stall=attempt.stall(context.directive.about) if attempt and asked else None,
             quiet_s=silent_s,
@@ -196,7 +199,8 @@ class Heartbeats:
             passing=tuple(each.rank for each in workers if each.in_pass and not each.exited),
             owing=any(each.backlog for each in workers),
             since=min((x.since for x in workers if x.trust and x.since is not None), default=None),
-            recorded_from=local_workers.recorded_from,
+            admitted_at=local_workers.admitted_at,
+            needs_own_slots=local_workers.needs_own_slots,
         )
 
     def _catching_up(self) -> bool:

@@ -16,7 +16,6 @@ from samestep.protocol.agreement import require_same
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.leader.proofs import Evidence
 from samestep.protocol.member.dealer import Dealer
-from samestep.protocol.member.recording import Recording
 from samestep.protocol.member.worker import Worker
 from samestep.protocol.ports import Workers
 from samestep.protocol.tally import largest
@@ -36,7 +35,7 @@ class LocalWorkers:
         self.late_metrics: LateMetrics = {}  # They go with the next vote.
         self.delivered = 0  # Likewise. See `Vote`.
         self.admits_absent = False  # Whether a new worker may follow alone.
-        self.recording: Recording | None = None
+        self.needs_own_slots = False  # See `LoopProgress`.
         self._processes = processes
         self._started = False
         self._world_size = 0
@@ -66,21 +65,14 @@ class LocalWorkers:
 
     @property
     def holds(self) -> int | None:
-        """The step whose state a trusted worker of this machine could donate."""
-        return next((each.step for each in self.all if each.can_donate and each.trusted), None)
+        """The latest step whose state a trusted worker of this machine could donate."""
+        return max((x.step or 0 for x in self.all if x.can_donate and x.trusted), default=None)
 
     @property
-    def recorded_from(self) -> int | None:
-        """The step from which others could replay up to `holds`, if one worker alone has that."""
-        if self.recording is None:
-            return None
-        holders = [each for each in self.all if each.can_donate and each.trusted]
-        is_covered = len(holders) == 1 and self.recording.covers(holders[0])
-        return self.recording.start if is_covered else None
-
-    @property
-    def any_ahead(self) -> bool:
-        return any(worker.ahead for worker in self.all)
+    def admitted_at(self) -> dict[int, int]:
+        holds = self.holds
+        holders = (x for x in self.all if x.can_donate and x.step == holds)
+        return {rank: at for at, rank in sorted((x.since or 0, x.local_rank) for x in holders)[:2]}
 
     def slots_of(self, worker: Worker) -> Spans:
         """The worker's slots. With `balance`, this includes the unclaimed rest of its share."""
@@ -95,9 +87,6 @@ class LocalWorkers:
         """
         for worker in self.all:
             worker.set_ahead(0)
-        if view.world_size != self._world_size or [x.rank for x in self.all] != [*ranks]:
-            self._begin_recording(None)
-        is_recorded = view.ahead == self.holds and self.recorded_from == step
         self._world_size = view.world_size
         self.rewind &= view.source is StateSource.LIVE
         # A view that goes back runs the lost passes again.
@@ -121,7 +110,7 @@ class LocalWorkers:
                 if worker.backlog:  # It runs the passes that it owes under the rank that it had.
                     usable &= worker.rank == rank and view.source is StateSource.LIVE
                     usable &= len(view.machines) == 1
-                if is_recorded and worker.trusted and worker.step == view.ahead:
+                if rank == view.survivor and worker.step == view.ahead:
                     worker.set_ahead(view.ahead - step)
                 at = worker.step + len(worker.backlog) - worker.ahead
                 fits = keeps and at == step and usable
@@ -150,7 +139,7 @@ class LocalWorkers:
         """Kills all the workers, and starts no others."""
         for worker in self.all:
             self._processes.kill(worker.local_rank)
-        self.all, self.recording = [], None
+        self.all = []
         self.cut_short.clear()
         self.late_metrics = {}  # The leader no longer waits for them.
         self.rewind = False
@@ -189,6 +178,10 @@ class LocalWorkers:
             self.needs_parts |= not worker.trusted
             self.replace(worker)
             return story
+        if worker.last_words and run and run.stands_in and not worker.in_pass:
+            has_failed_before = self._deaths[worker.step, worker.local_rank, False] > 0
+            self.needs_own_slots |= has_failed_before or words.code is not None
+            words = Crashing("")  # That is no reason to halt.
         worker.exit()
         if words.code is not None:
             raise MustHalt(words.code, f"rank {worker.rank}, {where}: {words.detail}")
@@ -206,22 +199,20 @@ class LocalWorkers:
         self.replace(worker, show_stack=show_stack)
         return story
 
-    def record(self, step: int, voters: list[Worker], *, wanted: bool) -> None:
-        """Call when `step` is committed, before they move on."""
-        runs = [worker.run for worker in voters if worker.run]
-        is_compared = all(run.done and run.done.findings.state for run in runs)
-        state = next((run.state for run in runs if run.state is not None), None)
-        if not wanted:
-            self._begin_recording(None)
-        elif is_compared and state is not None and not self.any_ahead:
-            self._begin_recording(Recording(step, state))
-        if self.recording is not None:
-            self.recording.add([worker for worker in voters if not worker.ahead])
+    def evict(self, worker: Worker) -> None:
+        """Replaces a worker that lags the others. Raises `MustHalt` if it keeps to one pass.
 
-    def _begin_recording(self, recording: Recording | None) -> None:
-        self.recording = recording
-        for worker in self.all:
-            worker.forget_runs()
+        A pass that no second worker has ended is run again and again, with more time for each try.
+        """
+        self._deaths[worker.step, worker.local_rank, False] += worker.in_pass
+        count = self._deaths[worker.step, worker.local_rank, False]
+        if worker.in_pass and count >= MAX_CRASHES:
+            raise MustHalt(
+                Exit.FAILED,
+                f"rank {worker.rank} did not end the pass of step {(worker.step or 0) - 1} in "
+                f"{count} tries. If that rank has long work there, put it in `job.unhurried()`",
+            )
+        self.replace(worker, show_stack=True)
 
     def keep_metrics(self, step: int, dones: list[Done]) -> None:
         """A follower has no vote, so it keeps what its workers report of the pass for `step`."""

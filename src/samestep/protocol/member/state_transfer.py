@@ -186,10 +186,6 @@ class StateTransfer:
             donor = next((worker for worker in holders[::-1] if worker.blocked), holders[-1])
             donor.begin_donation(self._step)
             self._port.workers.send(donor.local_rank, Donate(self._step))
-        elif at_start and self._local_workers.any_ahead:
-            assert self._local_workers.recording is not None
-            state = self._local_workers.recording.state
-            self._port.compute(lambda: state, self.obtained)  # Not within this call.
         elif at_start and self._me.id in view.needy:
             fetch = StateRequest(view.number, self._step, self._me)
             self._port.network.to_peer(supplier(view, self._me.id), fetch)
@@ -215,7 +211,7 @@ class StateTransfer:
         self._changed(OTHER_INITIAL_STATE)
 
     def _admit(self, worker: Worker, state: Bytes | None) -> None:
-        copied = self._view.source is StateSource.LIVE and max(self._step, self._view.ahead) > 0
+        copied = self._view.source is StateSource.LIVE and self._step > 0
         worker.admit(self._step, Evidence.COPIED if copied else Evidence.RESUMED)
         directive = self._directive
         order = Admit(

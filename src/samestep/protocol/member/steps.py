@@ -13,7 +13,6 @@ from samestep.core.messages.workers import Committed
 from samestep.core.reduce.spec import Name
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.layout import MachineLayout
-from samestep.protocol.member import recording
 from samestep.protocol.member.assignments import WouldRepeat
 from samestep.protocol.member.attempt import Attempt
 from samestep.protocol.member.backlog import Backlog
@@ -48,12 +47,12 @@ class Steps:
 
     def begin_view(self, view: View, step: int, *, continuous: bool) -> None:
         """The machine goes on from `step`. `continuous` means that its state is the job's."""
+        if not continuous or not (view.source is StateSource.LIVE or view.ahead):
+            self._earlier_ahead = 0, {}
+        elif self._context.step == view.ahead > 0:  # The survivor may have had these results.
+            self._earlier_ahead = view.ahead, self._earlier
         if not continuous or view.source is StateSource.FRESH:
             self._earlier = {}
-        if not continuous or view.source is not StateSource.LIVE:
-            self._earlier_ahead = 0, {}
-        elif self._context.step == view.ahead > 0:
-            self._earlier_ahead = view.ahead, self._earlier
         self._plans = None
         self._begin_step(step)
         self.supplier.begin_view()
@@ -64,13 +63,13 @@ class Steps:
         local_workers = self._context.local_workers
         done = [worker for worker in local_workers.all if worker.run and worker.run.done]
         # These were replaced after the vote, and their successors begin at the next step.
-        local_workers.cut_short.update(x.rank for x in local_workers.present if x not in done)
+        lost = (x for x in local_workers.present if not (x in done or x.ahead))
+        local_workers.cut_short.update(worker.rank for worker in lost)
         on_trial = not all(worker.trusted for worker in done)
         for worker in done:
             attempt.deliver(worker)
         assert attempt.vote is not None
         alone.keep(self._context, attempt.for_followers, attempt.vote)
-        local_workers.record(attempt.step, done, wanted=self._records)
         self._move_on(done, attempt.for_followers, attempt.vote.findings, voted=True)
         if not replayed:
             local_workers.progressed(attempt.vote)
@@ -112,12 +111,6 @@ class Steps:
         if context.gathering is not None and context.attempt is not None:
             context.attempt.try_vote()
 
-    @property
-    def _records(self) -> bool:
-        context = self._context
-        view, start = context.view, context.local_workers.start
-        return bool(view and recording.is_wanted(view, context.me.workers, start, context.policy))
-
     def _follow(self, view: View) -> None:
         context, follower = self._context, self.follower
         follower.require_loop()
@@ -144,14 +137,13 @@ class Steps:
     ) -> None:
         context, step = self._context, self._context.step
         start = context.local_workers.start  # A new leader's first directive has no `counts`.
-        if start and start.balance and context.view and context.view.machines[1:]:
+        view = context.view
+        if start and start.balance and view and view.machines[1:] and step >= view.ahead:
             self.supplier.keep(step, results, found)
-        ahead = [worker for worker in workers if worker.ahead]
-        workers = [worker for worker in workers if not worker.ahead]
-        # The survivor is still to be their witness, and to be compared with them.
-        is_proof = voted and not (context.view and step < context.view.ahead)
+        ahead = [worker for worker in context.local_workers.all if worker.ahead]
         for worker in workers:
-            worker.commit(step, voted=is_proof)
+            worker.commit(step, voted=voted)
+            worker.begin_timing(self._port.now())
             if ahead:  # The survivor has had this step's meetings.
                 worker.pass_alone()
         for worker in ahead:
@@ -218,7 +210,7 @@ class Steps:
             self._heartbeats.abort("a restored worker has no witness")
             return
         shared = directive.counts, directive.following, directive.routing.schedule, directive.loads
-        wanted = directive.slots, *shared
+        wanted = directive.slots, *shared, view.survivor if step < view.ahead else None
         if self._plans is None or self._plans.layout.given != wanted:
             self._plans = Plans(MachineLayout(view, place, *wanted))
         plans, attempt = self._plans, context.attempt
@@ -247,7 +239,6 @@ class Steps:
                 fresh=context.attempt is None,
                 # What the first run has changed outside `state` would stay for the second.
                 once=context.policy.recover is Recover.ORIGIN,
-                records=self._records,
             )
         except WouldRepeat as repeat:
             for worker in repeat.workers:

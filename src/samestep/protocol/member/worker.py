@@ -94,9 +94,11 @@ class Worker:
         self.since: int | None = None  # The step at which it was admitted.
         self.absent = False  # It is new, and the current step does not wait for it.
         self.run: WorkerRun | None = None
-        self.past: list[WorkerRun] = []  # Its latest committed runs. See `recording`.
-        self.ahead = 0  # By how many steps. While it is, `run` is the one of `past` for this step.
-        self._parked: WorkerRun | None = None
+        self.ahead = 0  # By how many steps. See `leader.survivor`.
+        self._parked: WorkerRun | None = None  # Its run, while it is.
+        self._has_waited = False  # Whether it has been ahead at this step.
+        # When its last pass began, and when it last got further on its own.
+        self._began_at = self._worked_until = 0.0
         self.ran: int | None = None  # The last step whose body it has begun.
         self.backlog: deque[Owed] = deque()  # The steps by which it is behind its own machine,
         self.late_run: WorkerRun | None = None  # and its run of the first of them.
@@ -138,19 +140,21 @@ class Worker:
         self.step, self.run, self.alone = step + 1, None, False
         self.carried, self._owes_carried = None, False
 
-    def record_run(self) -> WorkerRun:
-        assert self.run is not None
-        self.run.state = None
-        self.past.append(self.run)
-        return self.run
-
-    def forget_runs(self) -> None:
-        self.past = []
-
     def set_ahead(self, steps: int) -> None:
-        """Its machine is this many steps behind it. Its own run goes on meanwhile."""
+        """Its machine is this many steps behind it. Its run goes on, unless that claims slots."""
         own, self.ahead = self.own_run, steps
-        self.run, self._parked = (self.past[-steps], own) if steps else (own, None)
+        if steps and own and own.assignment.shared is not None:
+            own = None
+        self.run, self._parked = (None, own) if steps else (own, None)
+        self._has_waited |= steps > 0
+
+    def begin_timing(self, now: float) -> None:
+        self._began_at = self._worked_until = now
+        self._has_waited = False
+
+    def note_message(self, now: float) -> None:
+        if self.ahead or self.in_pass or not self._has_waited:
+            self._worked_until = now
 
     def pass_alone(self) -> None:
         self.alone = True
@@ -273,6 +277,11 @@ class Worker:
         return self._parked if self.ahead else self.run
 
     @property
+    def head_start_s(self) -> float:
+        """For a survivor, how long it took over what the others have yet to do at its step."""
+        return (self._worked_until - self._began_at) * self._has_waited
+
+    @property
     def joining(self) -> bool:
         return self.phase is Phase.JOINING and not self.exited
 
@@ -355,7 +364,7 @@ class Worker:
     @property
     def blocked(self) -> bool:
         """Whether it is waiting inside the library for other processes."""
-        if self.meeting is not None:
+        if self.meeting is not None or self.ahead:
             return True
         if self.phase is Phase.STARTING or self.donating or self._owes_carried or self.exited:
             return False

@@ -8,7 +8,6 @@ from samestep.core.messages.metrics import RowsTaken
 from samestep.core.messages.workers import (
     Began,
     CarriedBytes,
-    Compared,
     Contribution,
     Crashing,
     Donation,
@@ -81,8 +80,9 @@ class WorkerRouter:
     def _route(self, worker: Worker, message: FromWorker, data: Bytes) -> None:
         context = self._context
         context.note_progress()
+        worker.note_message(context.progress_at)
         match message:
-            case Contribution() | Waiting() | Compared() | Done():
+            case Contribution() | Waiting() | Done():
                 self._from_body(worker, message, data)
             case SlotClaim():
                 context.assignments.claim(worker, message)
@@ -128,10 +128,10 @@ class WorkerRouter:
                 worker.note_crash(message)
 
     def _from_body(
-        self, worker: Worker, message: Contribution | Waiting | Compared | Done, data: Bytes
+        self, worker: Worker, message: Contribution | Waiting | Done, data: Bytes
     ) -> None:
         run = worker.own_run or worker.late_run
-        if run is None or not run.note(message, data) or isinstance(message, Compared):
+        if run is None or not run.note(message, data):
             return
         now, patience_s = self._context.port.now(), LATE_DEADLINES * self._context.policy.deadline_s
         if message.may_contribute if isinstance(message, Waiting) else run.contributes_until > now:

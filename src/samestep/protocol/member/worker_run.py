@@ -10,7 +10,7 @@ from math import inf
 
 from msgspec.structs import replace
 
-from samestep.core.messages.workers import Assignment, Compared, Contribution, Done, Slots, Waiting
+from samestep.core.messages.workers import Assignment, Contribution, Done, Slots, Waiting
 from samestep.core.reduce import packing
 from samestep.core.reduce.combine import Bytes
 from samestep.core.reduce.spec import Name, Spec
@@ -24,6 +24,7 @@ class WorkerRun:
     assignment: Assignment
     slots: Spans  # With `balance`, these are the slots that it has claimed so far.
     follows: bool = False  # Whether it has no slot because its machine follows.
+    stands_in: bool = False  # Whether it shares the slots of a survivor that waits ahead.
     checks: bool = False  # Whether it was told to digest the state.
     claiming: bool = False  # Whether it will ask for more slots.
     lingering: bool = False  # It has asked, and gets its answer when `waiting` is delivered.
@@ -32,7 +33,6 @@ class WorkerRun:
     waiting: Name | None = None  # The result that it is waiting for.
     threaded: bool = False  # See `Waiting`.
     contributes_until: float = -inf  # Until when its other threads may yet contribute.
-    state: Bytes | None = None  # See `Compared`.
     done: Done | None = None
     witnesses: bool = False
     parcel_from: int | None = None  # For a follower, the agent whose results it has been sent.
@@ -42,15 +42,13 @@ class WorkerRun:
         """Whether it has any slots to compute, either its own or those of a proof."""
         return bool(self.slots) or self.assignment.proof is not None
 
-    def note(self, message: Contribution | Waiting | Compared | Done, data: Bytes) -> bool:
+    def note(self, message: Contribution | Waiting | Done, data: Bytes) -> bool:
         """Returns False if the message is from an abandoned run, or awaits a delivered result."""
         if message.run != self.number:
             return False
         match message:
             case Contribution():
                 self.contributions.append((message, data))
-            case Compared():
-                self.state = data
             case Done():
                 self.done, self.waiting = message, None
                 if self.witnesses:
