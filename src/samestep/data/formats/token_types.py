@@ -16,7 +16,7 @@ _MASK_BYTES = b"\0\1", b"\0\x80\x3f", b"\0\xf0\x3f"  # Those of 0 and 1, as inte
 
 
 def is_mask(path: str, start: int) -> bool:
-    """Whether the file holds only zeros and ones, of any width, from byte `start` on.
+    """Whether the file holds ones, of any width, and nothing else but zeros, from byte `start` on.
 
     Of a large file only a sample is read, which is spread over all of it.
     """
@@ -29,7 +29,7 @@ def is_mask(path: str, start: int) -> bool:
             seen.update(np.flatnonzero(np.bincount(np.frombuffer(block, np.uint8))).tolist())
             if not any(map(seen.issubset, _MASK_BYTES)):
                 return False
-    return end - start >= _FEWEST_BYTES
+    return end - start >= _FEWEST_BYTES and any(seen)
 
 
 def doubt_about_type(sample: bytes, dtype: np.dtype[Any]) -> str | None:
