@@ -137,6 +137,8 @@ def test_a_shared_folder_that_lost_its_history_is_still_its_jobs(shell):
     before = set(shell.folder.glob("shared/step-*"))
     assert "belongs to another job" in shell.run(*job("b", *SHARED), shell.script, code=2).err
     assert set(shell.folder.glob("shared/step-*")) == before
+    assert "may lack commits" in shell.run(*job("a"), shell.script, code=2).err
+    shell.run("adopt", "--dir", "a")
     shell.run(*job("a"), shell.script)
 
 
