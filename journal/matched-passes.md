@@ -56,6 +56,12 @@ The median step under `balance` went from 113, 83 and 100 ms to 43, 47 and 46 ms
 The simulator's referee keeps its own account of who ended each pass, in `tests/simulation/drifts.py`, and checks it at every `Finish` of every scenario.
 The scenario `survivors` changes one worker's state and kills the others. Its planted bugs each weaken one clause of the rule.
 
+## What a kill still changes
+
+A program's own files can differ from the unbroken run's, as they did in 0.4.0. Of six programs in `tests/programs` that write files, all kept their result through one kill,
+but four left other files, in both versions. One cause is new: `collects_rows` gathers rows in its step function, and the new worker now gathers the survivor's too for the
+replayed steps. Restarting the survivor as well would avoid that, at the price in the table above.
+
 ## Tests that changed
 
 | Test | Change |

@@ -11,6 +11,7 @@ runs again under the rank that it had, and `status` names the crash. Both are tr
 
 **Tests.** `test_a_pass_that_fails_on_a_machine_that_is_swapped_out_runs_again` and
 `test_a_pass_that_fails_on_a_machine_that_a_shrink_sends_away_runs_again`, in the simulator. On real processes,
-`test_a_pass_that_fails_on_a_machine_that_is_being_swapped_out_runs_again`.
+`test_a_pass_that_fails_on_a_machine_that_is_being_swapped_out_runs_again`. With the fix taken out it fails for three machines.
+Two still pass, since they compare their states before a swap.
 
 **Cost.** None without such a failure.
