@@ -7,6 +7,7 @@ from setuptools import Extension, setup
 LOOPS = "_levels", "_loops", "_compression"
 ARITHMETIC = [f"src/samestep/core/reduce/{name}.h" for name in LOOPS]
 DATA_PATH = [f"src/samestep/agent/{name}.h" for name in ("_engine", "_chunks", "_sockets")]
+CIPHER = ["src/samestep/transport/_cipher.h"]
 # These follow the user's CFLAGS, so they win. Ignoring traps changes no value, and lets loops that
 # compare floats be vectorised.
 EXACT = ["-fno-fast-math", "-ffp-contract=off", "-fno-trapping-math"]
@@ -23,7 +24,7 @@ sums = [
     for name, headers in [
         ("samestep/core/reduce/_kernels", ARITHMETIC),
         ("samestep/core/reduce/_scale", ARITHMETIC),
-        ("samestep/agent/_data_path", ARITHMETIC + DATA_PATH),
+        ("samestep/agent/_data_path", ARITHMETIC + DATA_PATH + CIPHER),
     ]
 ]
 
@@ -40,6 +41,7 @@ loops = [
         ("samestep/system/_forks", []),
         ("samestep/system/_opens", []),
         ("samestep/data/_records", ["src/samestep/data/_scan.h"]),
+        ("samestep/transport/_cipher", CIPHER),
     ]
 ]
 

@@ -14,6 +14,7 @@ from samestep.client import Target
 from samestep.core.messages.agents import StopRequest
 from samestep.transport import frames
 from samestep.transport.handshake import Handshake
+from tests.faults.records import flipped, sealed
 
 
 class Cluster:
@@ -39,7 +40,7 @@ def prove(connection, secret):
     connection.sendall(handshake.challenge)
     while handshake.wanted:
         connection.sendall(handshake.feed(connection.recv(handshake.wanted)))
-    return handshake.seals()[0]
+    return handshake.ciphers()[0]
 
 
 def heard_until_closed(connection, data):
@@ -63,7 +64,7 @@ def test_bad_bytes_and_wrong_secrets_cost_only_the_connection(shell):
     garbage = random.Random(1).randbytes(100_000)
     stop = frames.encode(StopRequest())
     for address in cluster.addresses[0], before.agents[0].address:
-        assert len(heard_until_closed(shell.connect(address), garbage)) <= 48  # The handshake.
+        assert len(heard_until_closed(shell.connect(address), garbage)) <= 80  # The handshake.
         for frame in (
             garbage,
             struct.pack("<IIQ", 2**32 - 1, 0, 0),
@@ -71,13 +72,11 @@ def test_bad_bytes_and_wrong_secrets_cost_only_the_connection(shell):
             frames.encode(["no such message"]),
             frames.encode(["ResizeRequest", "many"]),
         ):
-            seal = prove(connection := shell.connect(address), shell.secret.encode())
-            heard_until_closed(
-                connection, frame if frame is garbage else frames.sealed(frame, seal)
-            )
-        for spoil in lambda _: stop, lambda sealed: sealed[:-17] + b"?" + sealed[-16:]:
-            seal = prove(connection := shell.connect(address), shell.secret.encode())
-            assert not heard_until_closed(connection, spoil(frames.sealed(stop, seal)))
+            cipher = prove(connection := shell.connect(address), shell.secret.encode())
+            heard_until_closed(connection, frame if frame is garbage else sealed(cipher, frame))
+        for spoil in lambda _: stop * 2, lambda records: flipped(records, -33):
+            cipher = prove(connection := shell.connect(address), shell.secret.encode())
+            assert not heard_until_closed(connection, spoil(sealed(cipher, stop)))
 
     wrong = {"SAMESTEP_SECRET": "another secret that is long enough"}
     refused = shell.run("stop", cluster.flag, "--timeout", 1, env=wrong, code=69)

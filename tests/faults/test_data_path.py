@@ -1,9 +1,12 @@
 """The data threads of several machines in one process, joined by real connections."""
 
 import asyncio
+import errno
+import os
 import random
 import socket
 from contextlib import suppress
+from functools import partial
 from itertools import count
 
 import numpy as np
@@ -17,10 +20,12 @@ from samestep.core.reduce import arithmetic, schedule, teams
 from samestep.core.reduce.spec import Spec
 from samestep.protocol.layout import MachineLayout
 from samestep.protocol.member.plans import Plans
+from samestep.transport import _cipher, cipher
 from samestep.transport.flow import Flow, flow_of
 from samestep.transport.memory import region_of
-from samestep.transport.seal import Seal
 from samestep.transport.tcp import Endpoint
+
+from .records import SENT, flipped, forged
 
 SECRET = b"secret"
 MACHINES = 6
@@ -307,17 +312,17 @@ class RawPeer:
 
     def __init__(self, job, agent):
         self._job, (self.socket, theirs) = job, socket.socketpair()
-        self._code, self._numbers = Seal(b"key").payload_code, count()
+        self._ours, receiving = cipher.sending(bytes(16)), cipher.receiving(bytes(16))
         thread = agent.path.stripes._deal(0, 1, incoming=True)
-        _data_path.add_receiver(agent.path._engine, thread, self._code, theirs.detach(), 77)
+        _data_path.add_receiver(agent.path._engine, thread, receiving, theirs.detach(), 77)
         self.socket.setblocking(False)
 
-    def frame(self, spec, payload, *, index=0, sender=0, is_result=False, size=None):
+    def frame(self, spec, payload, *, index=0, sender=0, is_result=False, size=None, view=None):
         size, wire_size = size or len(payload), len(payload)
-        names = self._job.view.number, 0, digest_of(spec), index, sender, is_result
+        view = self._job.view.number if view is None else view
+        names = view, 0, digest_of(spec), index, sender, is_result
         header = np.array([*names, 0, size, wire_size, arithmetic.checksum(payload)], np.uint64)
-        header = header.tobytes() + np.uint64(arithmetic.checksum(header)).tobytes()
-        return header + self._code(next(self._numbers), payload, header) + payload
+        return _cipher.seal(self._ours, header.tobytes()) + _cipher.seal(self._ours, payload)
 
     def is_dropped(self):
         try:
@@ -352,8 +357,66 @@ def test_a_chunk_that_fits_no_route_is_reported_and_harms_nobody(job, wrong, ear
     assert (agent.troubles, agent.blamed) == (["damaged"], 77)
 
 
+HEAD = 80 + _cipher.TAG_BYTES
+TRICKS = {
+    "none": lambda _old, chunk, _later: chunk,
+    "a bit of the header": lambda _old, chunk, _later: flipped(chunk, 66)[:HEAD],
+    "a bit of the header's tag": lambda _old, chunk, _later: flipped(chunk, HEAD - 1),
+    "a bit of the payload's tag": lambda _old, chunk, _later: flipped(chunk, -1),
+    "a right checksum": lambda _old, chunk, _later: forged(chunk),
+    "repeated": lambda old, chunk, _later: old + chunk,
+    "reordered": lambda _old, chunk, later: later + chunk,
+    "another's payload": lambda old, chunk, _later: chunk[:HEAD] + old[HEAD:],
+    "cut": lambda _old, chunk, later: chunk[:-32] + later,
+}
+
+
+@pytest.mark.parametrize("is_result", [False, True])
+@pytest.mark.parametrize("trick", TRICKS)
+def test_a_chunk_counts_only_whole_and_at_its_place_in_the_stream(job, trick, is_result):
+    """The chunks before and after it have the same payload, and are of an attempt that is over."""
+    job.enter(2, 2)
+    leaves = [np.tile(SENT.view(np.int64), 4096)] * 2
+    spec = spec_of("max", leaves)
+    (route,) = Plans(MachineLayout(job.view, 0, 2)).plan(spec).routes
+    place = int((route.parent is None) == is_result)
+    agent, peer = job.agents[place], RawPeer(job, job.agents[place])
+    frame = partial(peer.frame, spec, leaves[0].tobytes(), sender=1 - place, is_result=is_result)
+    old, chunk, later = frame(view=0), frame(), frame(view=0)
+    running = job.start(place, spec, leaves)
+    job.until(lambda: running.result is not None)
+    with peer.socket:
+        with suppress(ConnectionError):
+            stream = old + TRICKS[trick](old, chunk, later)
+            job.loop.run_until_complete(job.loop.sock_sendall(peer.socket, stream))
+        job.until(lambda: job.results or (agent.troubles and peer.is_dropped()))
+    if trick == "none":
+        check(job, 1, leaves[0])
+    else:
+        assert (agent.troubles, agent.blamed, job.results) == (["damaged"], 77, {})
+
+
+def test_a_cipher_that_a_thread_has_taken_is_of_no_more_use_to_the_loop(job):
+    """Both would otherwise count on from the same nonce."""
+    ours, (near, far) = cipher.sending(bytes(16)), socket.socketpair()
+    path = job.agents[0].path
+    sender = _data_path.new_sender(path._engine, path.stripes._deal(0, 1, incoming=False), 10**9)
+    _data_path.connect_sender(sender, ours, near.detach())
+    with far, pytest.raises(ConnectionError):
+        _cipher.seal(ours, b"text")
+
+
+def test_a_thread_sends_nothing_under_a_key_that_is_used_up(job, monkeypatch):
+    monkeypatch.setattr(cipher, "MOST_RECORDS", 5)
+    leaves = [np.ones(1 << 20, np.float32)] * 2
+    job.enter(2, 2)
+    job.agents[0].path.stripes._fast = False
+    job.start(0, spec_of("sum", leaves), leaves)
+    job.until(lambda: job.agents[0].troubles == [os.strerror(errno.EKEYEXPIRED)])
+
+
 def test_a_header_cannot_place_its_bytes_in_a_result_that_the_receiver_computes(job):
-    """A relay could withhold the rest of the payload, so that its code is never checked."""
+    """A relay could withhold the rest of the payload, so that its tag is never checked."""
     job.enter(2, 2)
     leaves = [np.ones(1 << 16, np.float32)] * 2
     spec = spec_of("sum", leaves)

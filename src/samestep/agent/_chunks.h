@@ -95,7 +95,7 @@ static bool claim(struct chunk *chunk) {
     return false;
 }
 
-/* Anyone may have written the header. It must not get at a result that is, or can become, final. */
+/* No header, even a faulty peer's, may get at a result that is, or can become, final. */
 static bool fits(const struct task *task, const struct header *header) {
     if (header->index >= task->chunk_count) return false;
     const struct chunk *chunk = &task->chunks[header->index];

@@ -57,7 +57,7 @@ static PyObject *py_serve(PyObject *module, PyObject *args) {
     struct engine *engine;
     int index = -1;
     if (!PyArg_ParseTuple(args, "O&|i", as_engine, &engine, &index)) return NULL;
-    interpreter = PyEval_SaveThread();
+    PyEval_SaveThread();
     if (index < 0) add_for_ever(engine);
     else serve_for_ever(&engine->threads[index]);
     return NULL;
@@ -92,9 +92,9 @@ static PyObject *py_new_sender(PyObject *module, PyObject *args) {
 static PyObject *py_connect_sender(PyObject *module, PyObject *args) {
     struct sender *sender;
     int socket;
-    PyObject *seal;
-    if (!PyArg_ParseTuple(args, "O&Oi", as_sender, &sender, &seal, &socket)) return NULL;
-    sender->seal = Py_NewRef(seal);
+    struct cipher *cipher;
+    if (!PyArg_ParseTuple(args, "O&O&i", as_sender, &sender, as_cipher, &cipher, &socket)) return NULL;
+    sender->cipher = take_cipher(cipher);
     sender->socket = socket;
     alert(sender->thread);
     Py_RETURN_NONE;
@@ -114,12 +114,13 @@ static PyObject *py_add_receiver(PyObject *module, PyObject *args) {
     struct engine *engine;
     int index, socket;
     unsigned long long peer;
-    PyObject *seal;
-    if (!PyArg_ParseTuple(args, "O&iOiK", as_engine, &engine, &index, &seal, &socket, &peer)) return NULL;
+    struct cipher *cipher;
+    if (!PyArg_ParseTuple(args, "O&iO&iK", as_engine, &engine, &index, as_cipher, &cipher, &socket, &peer))
+        return NULL;
     struct receiver *receiver = must(calloc(1, sizeof *receiver));
     struct thread *thread = &engine->threads[index];
     LOCK(engine);
-    *receiver = (struct receiver){true, thread->receivers, socket, peer, Py_NewRef(seal),
+    *receiver = (struct receiver){true, thread->receivers, socket, peer, take_cipher(cipher),
                                   .reading = UNWATCHED};
     thread->receivers = receiver;
     UNLOCK(engine);
@@ -221,7 +222,6 @@ static PyObject *py_cancel(PyObject *module, PyObject *args) {
     if (task) {
         *at = task->next;
         task->cancelled = true;
-        if (task->users > 1) alert_receivers(engine); /* Its peer may have paused in mid-chunk. */
         release(engine, task);
     }
     UNLOCK(engine);

@@ -1,11 +1,11 @@
-from collections.abc import Callable
-from typing import Any, NewType, NoReturn, TypeAlias
+from typing import Any, NewType, NoReturn
 
 from numpy.typing import NDArray
 
+from samestep.transport._cipher import Cipher
+
 Engine = NewType("Engine", object)
 Sender = NewType("Sender", object)
-Coder: TypeAlias = Callable[[int, memoryview, bytes], bytes]
 
 def new_engine(bell: int, threads: int, room: int, /) -> Engine:
     """`bell` is an eventfd, which is readable while there is `news`. No thread is started.
@@ -19,14 +19,14 @@ def serve(engine: Engine, thread: int = ..., /) -> NoReturn:
 def new_sender(engine: Engine, thread: int, number: int, /) -> Sender:
     """It keeps what it is given until it is connected. `news` names it by `number`."""
 
-def connect_sender(sender: Sender, seal: Coder, socket: int, /) -> None:
-    """Takes over the descriptor. Its thread calls `seal` as `Seal.payload_code`, for each chunk."""
+def connect_sender(sender: Sender, cipher: Cipher, socket: int, /) -> None:
+    """Takes over the cipher and the descriptor."""
 
 def close_sender(sender: Sender, /) -> None:
     """Drops all that it has yet to send, and all that it is given later."""
 
-def add_receiver(engine: Engine, thread: int, seal: Coder, socket: int, peer: int, /) -> None:
-    """Takes over the descriptor, until the agent whose id is `peer` closes the connection."""
+def add_receiver(engine: Engine, thread: int, cipher: Cipher, socket: int, peer: int, /) -> None:
+    """Takes over the cipher and the descriptor of a connection from the agent with id `peer`."""
 
 def start(
     engine: Engine,

@@ -1,7 +1,7 @@
 /* What the data threads share: the reductions under way, the links, and the news for Python.
  *
- * One lock covers all bookkeeping. It is never held during a sum, a checksum or a socket's call,
- * nor while a thread waits for the interpreter's lock.
+ * One lock covers all bookkeeping. It is never held during a sum, a checksum, the cipher's work
+ * or a socket's call. No thread ever takes the interpreter's lock.
  */
 
 #include <errno.h>
@@ -16,8 +16,9 @@
 #include <unistd.h>
 
 #include "../core/reduce/_levels.h"
+#include "../transport/_cipher.h"
 
-enum { MAX_THREADS = 64, COPY = -1, NOBODY = -1, CODE_BYTES = 16 };
+enum { MAX_THREADS = 64, COPY = -1, NOBODY = -1 };
 
 /* The rows of the tables that tables.py makes from a plan. Offsets and sizes are in bytes. */
 struct route {
@@ -34,12 +35,11 @@ struct input_row {
     int64_t offset, type, merges;
 };
 
-/* What goes before each payload. Only `wire_size` bytes follow, if the payload is compressed. */
+/* A chunk travels as two records: this, and a payload of `wire_size`, which is less if compressed. */
 struct header {
     uint64_t view, step, key, index, sender, is_result, offset, size, wire_size, checksum;
-    uint64_t guard;                 /* The checksum of the fields above. */
-    unsigned char code[CODE_BYTES]; /* Of all the above, and of the bytes that follow. */
 };
+enum { HEADER_RECORD_BYTES = sizeof(struct header) + TAG_BYTES };
 
 struct buffer {
     struct buffer *next;
@@ -104,14 +104,11 @@ struct sender {
     struct parcel *_Atomic first, *last;
     atomic_int socket;
     atomic_bool closing, abandoned;
-    PyObject *seal; /* It is set before `socket`. */
+    struct cipher cipher; /* It is set before `socket`. */
     /* Only the sender's thread uses the rest. */
-    uint64_t chunks;
     bool watched, blocked;
-    struct parcel *current;
-    struct buffer *scratch;
-    struct header header;
-    const char *payload;
+    char header[HEADER_RECORD_BYTES]; /* The records that are leaving, if there is a `payload`. */
+    struct buffer *payload;
     size_t sent;
 };
 
@@ -160,30 +157,9 @@ static void *must(void *memory) {
     return memory;
 }
 
-static _Thread_local PyThreadState *interpreter;
-
-/* Has the connection's seal make the code of its chunk with this number. */
-static void make_code(unsigned char *code, PyObject *seal, uint64_t number,
-                      const struct header *header, const char *payload) {
-    PyEval_RestoreThread(interpreter);
-    PyObject *view = must(PyMemoryView_FromMemory((char *)payload, header->wire_size, PyBUF_READ));
-    PyObject *made = PyObject_CallFunction(seal, "KOy#", (unsigned long long)number, view, header,
-                                           (Py_ssize_t)offsetof(struct header, code));
-    if (!made) PyErr_Print();
-    memcpy(code, PyBytes_AsString(must(made)), CODE_BYTES);
-    Py_DECREF(made);
-    Py_DECREF(view);
-    PyEval_SaveThread();
-}
-
-static void drop_seal(PyObject *seal) {
-    PyEval_RestoreThread(interpreter);
-    Py_XDECREF(seal);
-    PyEval_SaveThread();
-}
-
+/* It has room for a tag after `size` bytes. */
 static struct buffer *new_buffer(size_t size) {
-    struct buffer *buffer = must(malloc(sizeof *buffer + size));
+    struct buffer *buffer = must(malloc(sizeof *buffer + size + TAG_BYTES));
     buffer->next = NULL;
     return buffer;
 }

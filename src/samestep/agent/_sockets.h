@@ -18,79 +18,57 @@ struct receiver {
     struct receiver *next;
     int socket;
     uint64_t peer; /* The id of the agent at the other end. */
-    PyObject *seal;
-    uint64_t chunks; /* How many have ended. */
+    struct cipher cipher;
     enum reading reading;
-    struct header header, next_header;
-    size_t header_bytes, payload_bytes; /* How much has come of `next_header`, and of the payload. */
-    struct chunk *chunk;       /* Set if the payload goes straight into this chunk's result. */
-    struct buffer *buffer;     /* Otherwise it goes here. */
-    struct buffer *compressed; /* A compressed payload goes here first. */
-    size_t room;               /* What it has taken of the room for early chunks. */
+    struct header header;
+    char next_header[HEADER_RECORD_BYTES];
+    struct buffer *payload;
+    size_t header_bytes, payload_bytes; /* How much has come of those two records. */
+    size_t room;                        /* What it has taken of the room for early chunks. */
 };
-
-static uint64_t guard_of(const struct header *header) {
-    return level.checksum((const char *)header, offsetof(struct header, guard), 0);
-}
 
 /* ---- Sending ---- */
 
-static void end_parcel(struct engine *engine, struct sender *sender) {
-    LOCK(engine);
-    release(engine, sender->current->chunk->task);
-    UNLOCK(engine);
-    free(sender->current);
-    free(sender->scratch);
-    sender->current = NULL;
-    sender->scratch = NULL;
-}
-
-/* Takes the next parcel that is still wanted. Returns false if there is none. */
-static bool take_parcel(struct engine *engine, struct sender *sender) {
-    while (sender->first) {
-        LOCK(engine);
-        sender->current = sender->first;
-        sender->first = sender->current->next;
-        bool wanted = !sender->current->chunk->task->cancelled && !sender->closing;
-        UNLOCK(engine);
-        if (wanted) return true;
-        end_parcel(engine, sender);
-    }
-    return false;
-}
-
-static void prepare(struct engine *engine, struct sender *sender) {
-    struct chunk *chunk = sender->current->chunk;
+/* Makes the parcel's two records, which need none of its task's memory. Returns false if it cannot. */
+static bool prepare(struct engine *engine, struct sender *sender, const struct parcel *parcel) {
+    struct chunk *chunk = parcel->chunk;
     const struct task *task = chunk->task;
-    struct header *header = &sender->header;
-    struct buffer *compressed = NULL;
-    *header = (struct header){task->view, task->step, task->key, chunk - task->chunks, task->me,
-                              .is_result = sender->current->is_result};
-    if (header->is_result) {
-        header->offset = chunk->route->offset;
-        header->size = chunk->route->size;
-        header->checksum = chunk->checksum;
-        sender->payload = task->result + header->offset;
+    struct header header = {task->view, task->step, task->key, chunk - task->chunks, task->me,
+                            .is_result = parcel->is_result};
+    struct buffer *scratch = NULL, *compressed = NULL;
+    const char *plain;
+    if (header.is_result) {
+        header.offset = chunk->route->offset;
+        header.size = chunk->route->size;
+        header.checksum = chunk->checksum;
+        plain = task->result + header.offset;
         compressed = chunk->compressed;
     } else {
-        header->size = chunk->route->payload_size;
-        if ((sender->payload = ready_made(chunk))) {
-            header->checksum = level.checksum(sender->payload, header->size, 0);
+        header.size = chunk->route->payload_size;
+        if ((plain = ready_made(chunk))) {
+            header.checksum = level.checksum(plain, header.size, 0);
         } else {
-            sender->scratch = new_buffer(header->size);
-            header->checksum = compute(engine, chunk, sender->scratch->data);
-            sender->payload = sender->scratch->data;
+            scratch = new_buffer(header.size);
+            header.checksum = compute(engine, chunk, scratch->data);
+            plain = scratch->data;
         }
-        if (task->compresses && (compressed = compress(sender->payload, header->size))) {
-            free(sender->scratch);
-            sender->scratch = compressed;
+        if (task->compresses && (compressed = compress(plain, header.size))) {
+            free(scratch);
+            scratch = compressed;
         }
     }
-    if (compressed) sender->payload = compressed->data;
-    header->wire_size = compressed ? compressed->header.wire_size : header->size;
-    header->guard = guard_of(header);
-    make_code(header->code, sender->seal, sender->chunks++, header, sender->payload);
+    if (compressed) plain = compressed->data;
+    header.wire_size = compressed ? compressed->header.wire_size : header.size;
+    sender->payload = scratch ? scratch : new_buffer(header.wire_size);
+    sender->payload->header = header;
     sender->sent = 0;
+    return seal_record(&sender->cipher, sender->header, &header, sizeof header) &&
+           seal_record(&sender->cipher, sender->payload->data, plain, header.wire_size);
+}
+
+static void drop_records(struct sender *sender) {
+    free(sender->payload);
+    sender->payload = NULL;
 }
 
 /* `error` is 0 if the other end closed the connection. */
@@ -102,12 +80,32 @@ static void lose(struct engine *engine, struct sender *sender, int error) {
     UNLOCK(engine);
 }
 
+/* Takes parcels until it has the records of one that is still wanted. Returns whether it has. */
+static bool take_parcel(struct engine *engine, struct sender *sender) {
+    while (!sender->payload && sender->first) {
+        LOCK(engine);
+        struct parcel *parcel = sender->first;
+        sender->first = parcel->next;
+        bool wanted = !parcel->chunk->task->cancelled && !sender->closing;
+        UNLOCK(engine);
+        if (wanted && !prepare(engine, sender, parcel)) {
+            drop_records(sender);
+            lose(engine, sender, EKEYEXPIRED);
+        }
+        LOCK(engine);
+        release(engine, parcel->chunk->task);
+        UNLOCK(engine);
+        free(parcel);
+    }
+    return sender->payload;
+}
+
 static void write_some(struct engine *engine, struct sender *sender) {
-    size_t head = sizeof sender->header, whole = head + sender->header.wire_size;
+    size_t head = sizeof sender->header, whole = head + sender->payload->header.wire_size + TAG_BYTES;
     size_t of_head = sender->sent < head ? sender->sent : head;
     struct iovec parts[] = {
-        {(char *)&sender->header + of_head, head - of_head},
-        {(char *)sender->payload + (sender->sent - of_head), whole - head - (sender->sent - of_head)},
+        {sender->header + of_head, head - of_head},
+        {sender->payload->data + (sender->sent - of_head), whole - head - (sender->sent - of_head)},
     };
     struct msghdr message = {.msg_iov = parts, .msg_iovlen = 2};
     ssize_t count = sendmsg(sender->socket, &message, MSG_NOSIGNAL | MSG_DONTWAIT);
@@ -116,7 +114,7 @@ static void write_some(struct engine *engine, struct sender *sender) {
         return;
     }
     if (count > 0) sender->sent += count;
-    if (sender->sent == whole) end_parcel(engine, sender);
+    if (sender->sent == whole) drop_records(sender);
     else sender->blocked = true;
 }
 
@@ -130,7 +128,7 @@ static bool tend(struct engine *engine, struct sender *sender) {
     if (sender->closing) {
         int socket = atomic_exchange(&sender->socket, -1);
         if (socket >= 0) close_socket(sender->thread, socket);
-        if (sender->current) end_parcel(engine, sender);
+        drop_records(sender);
         return take_parcel(engine, sender);
     }
     if (sender->socket < 0 || sender->blocked) return false;
@@ -141,10 +139,7 @@ static bool tend(struct engine *engine, struct sender *sender) {
             lose(engine, sender, errno);
         return true;
     }
-    if (!sender->current) {
-        if (!take_parcel(engine, sender)) return false;
-        prepare(engine, sender);
-    }
+    if (!take_parcel(engine, sender)) return false;
     write_some(engine, sender);
     return true;
 }
@@ -158,28 +153,25 @@ static void wake_sender(struct engine *engine, struct sender *sender, uint32_t e
 
 /* ---- Receiving ---- */
 
-static char *destination(const struct receiver *receiver) {
-    const struct chunk *chunk = receiver->chunk;
-    return chunk ? chunk->task->result + chunk->route->offset : receiver->buffer->data;
+/* Returns false, so that the connection is closed. */
+static bool refuse(struct engine *engine, const struct receiver *receiver) {
+    LOCK(engine);
+    struct header unread = {engine->view, engine->step};
+    report_damage(engine, receiver->reading == HEADER ? &unread : &receiver->header, receiver->peer);
+    UNLOCK(engine);
+    return false;
 }
 
-/* Decides where the payload of `header` goes. Returns false if it cannot be a chunk. */
+/* Decides what becomes of the payload of `header`. Returns false if it cannot be a chunk. */
 static bool begin_payload(struct engine *engine, struct receiver *receiver) {
     const struct header *header = &receiver->header;
-    if (header->guard != guard_of(header) || header->wire_size > header->size) return false;
+    if (header->wire_size > header->size) return false;
     LOCK(engine);
     struct task *task = task_for(engine, header);
-    bool old = !task && is_old(engine, header);
-    bool possible = !task || fits(task, header); /* An early one takes only what room there is. */
+    bool misfit = task && !fits(task, header); /* An early one takes only what room there is. */
     receiver->reading = PAYLOAD;
-    if (old) {
+    if (!task && is_old(engine, header)) {
         receiver->reading = SKIPPED;
-    } else if (!possible) {
-        report_damage(engine, header, receiver->peer);
-    } else if (task && header->is_result) {
-        receiver->chunk = &task->chunks[header->index];
-        receiver->chunk->placed = true;
-        task->users++;
     } else if (!task && room_for(header) <= engine->room) {
         engine->room -= receiver->room = room_for(header);
     } else if (!task) {
@@ -187,24 +179,20 @@ static bool begin_payload(struct engine *engine, struct receiver *receiver) {
         engine->crowded = true;
     }
     UNLOCK(engine);
-    if (possible && receiver->reading == PAYLOAD) {
-        if (!receiver->chunk) receiver->buffer = new_buffer(header->size);
-        if (header->wire_size < header->size) receiver->compressed = new_buffer(header->size + SLACK);
-    }
-    return possible;
+    if (misfit) return refuse(engine, receiver);
+    if (receiver->reading == PAYLOAD)
+        receiver->payload = new_buffer(header->size + (header->wire_size < header->size ? SLACK : 0));
+    return true;
 }
 
 static void drop_payload(struct engine *engine, struct receiver *receiver) {
-    if (receiver->chunk || receiver->room) {
+    if (receiver->room) {
         LOCK(engine);
-        if (receiver->chunk) release(engine, receiver->chunk->task);
         give_room(engine, receiver->room);
         UNLOCK(engine);
     }
-    free(receiver->buffer);
-    free(receiver->compressed);
-    receiver->chunk = NULL;
-    receiver->buffer = receiver->compressed = NULL;
+    free(receiver->payload);
+    receiver->payload = NULL;
     receiver->room = 0;
 }
 
@@ -212,8 +200,8 @@ static void drop_payload(struct engine *engine, struct receiver *receiver) {
 static bool deliver(struct engine *engine, struct receiver *receiver) {
     const struct header *header = &receiver->header;
     struct chunk *chunk = NULL;
-    receiver->buffer->header = *header;
-    receiver->buffer->peer = receiver->peer;
+    receiver->payload->header = *header;
+    receiver->payload->peer = receiver->peer;
     LOCK(engine);
     struct task *task = task_for(engine, header);
     bool misfit = task && !fits(task, header);
@@ -221,13 +209,13 @@ static bool deliver(struct engine *engine, struct receiver *receiver) {
         report_damage(engine, header, receiver->peer);
     } else if (task) {
         struct chunk *taker = &task->chunks[header->index];
-        if ((chunk = take(task, receiver->buffer))) task->users++;
+        if ((chunk = take(task, receiver->payload))) task->users++;
         else if (taker->claimed && taker->route->has_leaves) alert_sender(taker, taker->route->parent);
-        receiver->buffer = NULL;
+        receiver->payload = NULL;
     } else if (receiver->room && !is_old(engine, header)) { /* Or its reduction has ended. */
-        receiver->buffer->next = engine->early;
-        engine->early = receiver->buffer;
-        receiver->buffer = NULL;
+        receiver->payload->next = engine->early;
+        engine->early = receiver->payload;
+        receiver->payload = NULL;
         receiver->room = 0;
     }
     UNLOCK(engine);
@@ -235,48 +223,57 @@ static bool deliver(struct engine *engine, struct receiver *receiver) {
     return !misfit;
 }
 
-/* Checks the code, expands the payload if it is compressed, and checks its sum. */
-static bool is_sound(const struct receiver *receiver) {
-    const struct header *header = &receiver->header;
-    char *data = destination(receiver), *wire = receiver->compressed ? receiver->compressed->data : data;
-    unsigned char code[CODE_BYTES];
-    volatile unsigned char difference = 0; /* The time taken must not show where they differ. */
-    make_code(code, receiver->seal, receiver->chunks, header, wire);
-    for (int i = 0; i < CODE_BYTES; i++) difference |= code[i] ^ header->code[i];
-    if (difference) return false;
-    if (receiver->compressed) level.expand(data, header->size, (uint8_t *)wire, header->wire_size);
-    return level.checksum(data, header->size, header->offset) == header->checksum;
+/* The chunk whose result this is, if its reduction is under way. The caller becomes a user of it. */
+static struct chunk *place_result(struct engine *engine, const struct header *header) {
+    LOCK(engine);
+    struct task *task = task_for(engine, header);
+    struct chunk *chunk = task && fits(task, header) ? &task->chunks[header->index] : NULL;
+    if (chunk) chunk->placed = true, task->users++;
+    UNLOCK(engine);
+    return chunk;
 }
 
-/* Returns false if the payload was no chunk of its reduction. */
-static bool end_payload(struct engine *engine, struct receiver *receiver) {
+/* Opens the payload into `out`, expanded if it is compressed. Returns whether it is sound. */
+static bool unpack(struct receiver *receiver, char *out) {
     const struct header *header = &receiver->header;
-    bool fitted = true;
-    if (receiver->reading == PAYLOAD) {
-        if (!is_sound(receiver)) {
-            LOCK(engine);
-            report_damage(engine, header, receiver->peer);
-            UNLOCK(engine);
-        } else if (receiver->chunk) {
-            finish(engine, receiver->chunk, header->checksum);
-            receiver->chunk = NULL;
-        } else {
-            fitted = deliver(engine, receiver);
-        }
+    char *wire = receiver->payload->data;
+    bool compressed = header->wire_size < header->size;
+    if (!open_record(&receiver->cipher, compressed ? wire : out, wire, header->wire_size)) return false;
+    if (compressed) level.expand(out, header->size, (uint8_t *)wire, header->wire_size);
+    return level.checksum(out, header->size, header->offset) == header->checksum;
+}
+
+/* Returns false if the payload was damaged, or no chunk of its reduction. */
+static bool use_payload(struct engine *engine, struct receiver *receiver) {
+    const struct header *header = &receiver->header;
+    struct chunk *chunk = header->is_result ? place_result(engine, header) : NULL;
+    if (chunk) { /* Nothing reads a chunk's place in the result before `finish`. */
+        if (unpack(receiver, chunk->task->result + header->offset))
+            return finish(engine, chunk, header->checksum), true;
+        LOCK(engine);
+        release(engine, chunk->task);
+        UNLOCK(engine);
+        return refuse(engine, receiver);
     }
+    struct buffer *plain = header->wire_size < header->size ? new_buffer(header->size) : receiver->payload;
+    bool sound = unpack(receiver, plain->data);
+    if (plain != receiver->payload) free(receiver->payload);
+    receiver->payload = plain;
+    return sound ? deliver(engine, receiver) : refuse(engine, receiver);
+}
+
+static bool end_payload(struct engine *engine, struct receiver *receiver) {
+    if (receiver->reading == SKIPPED) skip_record(&receiver->cipher);
+    else if (!use_payload(engine, receiver)) return false;
     drop_payload(engine, receiver);
     receiver->reading = HEADER;
-    receiver->chunks++;
-    return fitted;
+    return true;
 }
 
-/* Where the rest of the payload goes. A skipped one goes to `bin`, a part at a time. */
-static struct iovec rest_of_payload(const struct receiver *receiver, char *bin, size_t bin_size) {
-    size_t left = receiver->header.wire_size - receiver->payload_bytes;
-    if (receiver->reading == HEADER) return (struct iovec){};
-    if (receiver->reading == SKIPPED) return (struct iovec){bin, left < bin_size ? left : bin_size};
-    char *start = receiver->compressed ? receiver->compressed->data : destination(receiver);
-    return (struct iovec){start + receiver->payload_bytes, left};
+/* Where the last `left` bytes of the payload go. A skipped one goes to `bin`, a part at a time. */
+static struct iovec rest_of_payload(const struct receiver *receiver, size_t left, char *bin, size_t bin_size) {
+    if (receiver->reading != PAYLOAD) return (struct iovec){bin, left < bin_size ? left : bin_size};
+    return (struct iovec){receiver->payload->data + receiver->payload_bytes, left};
 }
 
 /* Reads up to the end of one payload, and the next header with it. Returns false at the end. */
@@ -284,21 +281,22 @@ static bool read_some(struct engine *engine, struct receiver *receiver) {
     char bin[16 << 10];
     for (bool ended_one = false;;) {
         bool in_payload = receiver->reading != HEADER;
-        size_t left = in_payload ? receiver->header.wire_size - receiver->payload_bytes : 0;
+        size_t left = in_payload ? receiver->header.wire_size + TAG_BYTES - receiver->payload_bytes : 0;
         if (in_payload && !left) {
             if (!end_payload(engine, receiver)) return false;
             ended_one = true;
-        } else if (!in_payload && receiver->header_bytes == sizeof(struct header)) {
-            receiver->header = receiver->next_header;
+        } else if (!in_payload && receiver->header_bytes == HEADER_RECORD_BYTES) {
+            if (!open_record(&receiver->cipher, &receiver->header, receiver->next_header, sizeof(struct header)))
+                return refuse(engine, receiver);
             receiver->header_bytes = receiver->payload_bytes = 0;
             if (!begin_payload(engine, receiver)) return false;
             if (receiver->reading == NOTHING) return true;
         } else if (ended_one) {
             return true;
         } else {
-            struct iovec parts[] = {rest_of_payload(receiver, bin, sizeof bin),
-                                    {(char *)&receiver->next_header + receiver->header_bytes,
-                                     sizeof(struct header) - receiver->header_bytes}};
+            struct iovec parts[] = {rest_of_payload(receiver, left, bin, sizeof bin),
+                                    {receiver->next_header + receiver->header_bytes,
+                                     HEADER_RECORD_BYTES - receiver->header_bytes}};
             struct msghdr message = {.msg_iov = parts, .msg_iovlen = parts[0].iov_len < left ? 1 : 2};
             ssize_t count = recvmsg(receiver->socket, &message, MSG_DONTWAIT);
             if (count <= 0) return count && (errno == EAGAIN || errno == EINTR);
@@ -323,7 +321,7 @@ static void end_receiver(struct thread *thread, struct receiver *receiver) {
     LOCK(thread->engine);
     UNLINK(thread->receivers, receiver);
     UNLOCK(thread->engine);
-    drop_seal(receiver->seal);
+    wipe(&receiver->cipher);
     free(receiver);
 }
 
@@ -337,9 +335,6 @@ static void tend_receiver(struct thread *thread, struct receiver *receiver) {
     if (receiver->reading == UNWATCHED) {
         receiver->reading = HEADER;
         if (!watch(thread, receiver, EPOLL_CTL_ADD)) end_receiver(thread, receiver);
-    } else if (receiver->chunk && receiver->chunk->task->cancelled) {
-        drop_payload(thread->engine, receiver);
-        receiver->reading = SKIPPED;
     } else if (receiver->reading == NOTHING) {
         if (!begin_payload(thread->engine, receiver)) end_receiver(thread, receiver);
         else if (receiver->reading == NOTHING) return;
@@ -354,7 +349,7 @@ static void forget_sender(struct thread *thread, struct sender *sender) {
     LOCK(thread->engine);
     UNLINK(thread->senders, sender);
     UNLOCK(thread->engine);
-    drop_seal(sender->seal);
+    wipe(&sender->cipher);
     free(sender);
 }
 

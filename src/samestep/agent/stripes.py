@@ -24,7 +24,6 @@ from samestep.core.messages.peers import Greeting
 from samestep.system.cores import CORES
 from samestep.transport.flow import Flow, drop_unsent, flow_of, leaves_host, limit_in_flight
 from samestep.transport.link import Link
-from samestep.transport.seal import gmac
 from samestep.transport.tcp import Endpoint
 
 THREADS = min(len(CORES), 8)
@@ -64,7 +63,6 @@ class Stripes:
         timeout_s: float,
         unreachable: Callable[[Machine, str], None],
     ) -> None:
-        gmac()  # Now, since loading it in a step could last longer than a heartbeat.
         self.count = 1  # How many stripes go to each peer.
         self.compresses = self._fast = False
         self._engine, self._unreachable = engine, unreachable
@@ -135,8 +133,8 @@ class Stripes:
         link.flush()
         if not link.closed:
             thread = self._deal(stripe, stripes, incoming=True)
-            seal = link.seals[1].payload_code
-            _data_path.add_receiver(self._engine, thread, seal, link.detach(), greeting.sender)
+            cipher = link.ciphers[1]
+            _data_path.add_receiver(self._engine, thread, cipher, link.detach(), greeting.sender)
 
     def lost(self, number: int, error: int) -> None:
         if stripe := next((x for x in self._stripes.values() if x.number == number), None):
@@ -165,7 +163,7 @@ class Stripes:
         stripe.flow, stripe.leaves_host = flow_of(stripe.socket), leaves_host(stripe.socket)
         self._limit(stripe)
         self._endpoint.watch(stripe.socket, stripe.machine.address, partial(self._fail, stripe))
-        _data_path.connect_sender(stripe.sender, link.seals[0].payload_code, link.detach())
+        _data_path.connect_sender(stripe.sender, link.ciphers[0], link.detach())
 
     def _unanswered(self, link: Link, reason: str) -> None:
         if link in self._dialling:

@@ -4,11 +4,10 @@ The header holds both lengths and a checksum of the message. A payload's checksu
 its message, because the sum that made the payload has already computed it. A message may be
 compressed, which the top bit of its length says.
 
-On a network, frames are sealed: a code of the lengths takes the checksum's place, and a code of
-the whole follows the message. A payload is preceded by a code of its own. See `seal.py`.
+On a network each of the three is an encrypted record: see `_cipher.h`. The header's is opened
+first, so a reader never waits for bytes that the sender did not announce.
 """
 
-import hmac
 import struct
 from collections.abc import Callable
 from functools import cache
@@ -19,7 +18,7 @@ from xxhash import xxh3_64_intdigest
 
 from samestep.core.os_text import storable
 from samestep.system.zstd import zstd
-from samestep.transport.seal import CODE_BYTES, Seal
+from samestep.transport import _cipher
 
 MAX_MESSAGE_BYTES = 1 << 30
 """A commit names all of its step's keys, which may take 800 MB. A payload has this limit too."""
@@ -28,10 +27,9 @@ Place = Callable[[Any, int], memoryview]
 """Given a message and the size of its payload, returns the memory to receive the payload in."""
 
 DAMAGED = "a frame was damaged or altered on its way"
-"""Why a link is closed when a frame does not bear its seal."""
+"""Why a link is closed when a record does not open."""
 
 _HEADER = struct.Struct("<IIQ")
-_LENGTHS_BYTES = 8
 _COMPRESSED = 1 << 31
 _SMALL_BYTES = 4096
 _BINARY = bytes, bytearray, memoryview
@@ -67,58 +65,51 @@ def encode_compactly(message: object) -> bytes:
     return _HEADER.pack(len(body) | _COMPRESSED, 0, xxh3_64_intdigest(body)) + body
 
 
-def sealed(frame: bytes, seal: Seal) -> bytes:
-    lengths, body = frame[:_LENGTHS_BYTES], memoryview(frame)[_HEADER.size :]
-    return b"".join((seal.header(lengths), body, seal.code(lengths, body)))
+def parts_of(frame: bytes) -> tuple[bytes, memoryview]:
+    """The header and the message, each of which makes one record."""
+    return frame[: _HEADER.size], memoryview(frame)[_HEADER.size :]
 
 
 class Parser:
     """Turns a byte stream back into `(message, payload)` pairs.
 
     While `hole` is set, the stream's next bytes belong there: read straight into it and call
-    `filled`. Otherwise, `feed` whatever was read. Once `seal` is set, every frame must bear it.
+    `filled`. Otherwise, `feed` whatever was read. Once `cipher` is set, the stream is of records.
     """
 
     def __init__(self, message_type: Any, place: Place | None = None) -> None:
         self.hole: memoryview | None = None
-        self.seal: Seal | None = None
+        self.cipher: _cipher.Cipher | None = None
         self.awaited_bytes = 0  # The size of the message that has come in part.
         self._decode = _decoder(message_type).decode
         self._place = place
         self._rest = bytearray()
-        self._unfinished: tuple[Any, memoryview] | None = None
-        self._payload_code = b""
+        self._header: tuple[int, int, int, int] | None = None  # That message's.
+        self._unfinished: tuple[Any, memoryview, memoryview] | None = None
 
     def feed(self, data: bytes) -> list[tuple[Any, memoryview | None]]:
         frames: list[tuple[Any, memoryview | None]] = []
         if self._rest:
             self._rest += data
         at = self.awaited_bytes = 0
+        tag_bytes = _cipher.TAG_BYTES if self.cipher else 0
         with memoryview(self._rest or data) as view:
-            while len(view) - at >= _HEADER.size:
-                header = bytes(view[at : at + _HEADER.size])
-                if self.seal:
-                    _require(header, self.seal.header(header[:_LENGTHS_BYTES]))
-                size, payload_bytes, _ = _HEADER.unpack(header)
-                compressed, size = divmod(size, _COMPRESSED)
-                if max(size, payload_bytes) > MAX_MESSAGE_BYTES:
-                    raise BadFrame(f"a frame of {size + payload_bytes} bytes is over the limit")
-                end = at + _HEADER.size + size + (CODE_BYTES if self.seal else 0)
-                after = end + (CODE_BYTES if self.seal and payload_bytes else 0)
-                if after > len(view):
+            while self._header or len(view) - at >= _HEADER.size + tag_bytes:
+                if not self._header:
+                    end = at + _HEADER.size + tag_bytes
+                    self._header, at = self._read_header(view[at:end]), end
+                compressed, size, payload_bytes, checksum = self._header
+                if (end := at + size + tag_bytes) > len(view):
                     self.awaited_bytes = size
                     break
-                message = self._message(header, view[at + _HEADER.size : end], compressed)
-                at, self._payload_code = after, bytes(view[end:after])
+                message = self._message(view[at:end], compressed, payload_bytes, checksum)
+                self._header, at = None, end
                 if not payload_bytes:
                     frames.append((message, None))
                     continue
-                if self._place is None:
-                    raise BadFrame("a payload came on a link that carries none")
-                self.hole = payload = self._place(message, payload_bytes)
-                self._unfinished = message, payload
-                present = min(payload_bytes, len(view) - at)
-                payload[:present] = view[at : at + present]
+                self.hole = hole = self._begin_payload(message, payload_bytes, tag_bytes)
+                present = min(len(hole), len(view) - at)
+                hole[:present] = view[at : at + present]
                 at += present
                 frames += self.filled(present)
             if at or not self._rest:
@@ -130,17 +121,29 @@ class Parser:
         if count < len(self.hole):
             self.hole = self.hole[count:]
             return []
-        frame, self.hole, self._unfinished = self._unfinished, None, None
-        if self.seal:
-            _require(self._payload_code, self.seal.payload_code(self.seal.frames, frame[1]))
-        return [frame]
+        (message, payload, arrived), self.hole, self._unfinished = self._unfinished, None, None
+        if self.cipher and not _cipher.open_into(self.cipher, payload, arrived):
+            raise BadFrame(DAMAGED)
+        return [(message, payload)]
 
-    def _message(self, header: bytes, body: memoryview, compressed: int) -> Any:
-        _, payload_bytes, checksum = _HEADER.unpack(header)
-        if self.seal:
-            body, code = body[:-CODE_BYTES], bytes(body[-CODE_BYTES:])
-            _require(code, self.seal.code(header[:_LENGTHS_BYTES], body))
-        elif xxh3_64_intdigest(body, payload_bytes) != checksum:
+    def _open(self, arrived: memoryview) -> bytearray | memoryview:
+        if not self.cipher:
+            return arrived
+        plain = bytearray(len(arrived) - _cipher.TAG_BYTES)
+        if not _cipher.open_into(self.cipher, plain, arrived):
+            raise BadFrame(DAMAGED)
+        return plain
+
+    def _read_header(self, arrived: memoryview) -> tuple[int, int, int, int]:
+        size, payload_bytes, checksum = _HEADER.unpack(self._open(arrived))
+        compressed, size = divmod(size, _COMPRESSED)
+        if max(size, payload_bytes) > MAX_MESSAGE_BYTES:
+            raise BadFrame(f"a frame of {size + payload_bytes} bytes is over the limit")
+        return compressed, size, payload_bytes, checksum
+
+    def _message(self, arrived: memoryview, compressed: int, seed: int, checksum: int) -> Any:
+        body = self._open(arrived)
+        if xxh3_64_intdigest(body, seed) != checksum:
             raise BadFrame("a frame's checksum is wrong")
         try:
             return self._decode(
@@ -149,7 +152,10 @@ class Parser:
         except (msgspec.DecodeError, zstd.ZstdError) as error:
             raise BadFrame(f"a frame holds no known message: {error}") from None
 
-
-def _require(code: bytes, expected: bytes) -> None:
-    if not hmac.compare_digest(code, expected):
-        raise BadFrame(DAMAGED)
+    def _begin_payload(self, message: Any, size: int, tag_bytes: int) -> memoryview:
+        if self._place is None:
+            raise BadFrame("a payload came on a link that carries none")
+        payload = self._place(message, size)
+        arriving = memoryview(bytearray(size + tag_bytes)) if tag_bytes else payload
+        self._unfinished = message, payload, arriving
+        return arriving

@@ -10,19 +10,20 @@ from asyncio import AbstractEventLoop
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
-from functools import partial
 from itertools import islice
-from typing import Any, Protocol
+from typing import TYPE_CHECKING, Any, Protocol
 
-from samestep.transport.frames import BadFrame, Parser, Place, encode, sealed
-from samestep.transport.handshake import REFUSAL, Handshake, WrongSecret
+from samestep.transport import _cipher
+from samestep.transport.frames import BadFrame, Parser, Place, encode, parts_of
 from samestep.transport.rights import MOST_AT_ONCE, RETRY_S, Rights
-from samestep.transport.seal import CODE_BYTES, Seal
+
+if TYPE_CHECKING:  # A worker has no use for libsodium.
+    from samestep.transport.handshake import Handshake
 
 _READ_BYTES = 32 << 10  # Small, since a payload that is read along with its header is copied.
 _LOCAL_READ_BYTES = 120 << 10
 _MAX_BUFFERS = 512  # Per system call. Linux allows 1024.
-_CODED_AHEAD_BYTES = 2 << 20
+_SEALED_AHEAD_BYTES = 256 << 10
 _RIGHTS_BYTES = socket.CMSG_SPACE(MOST_AT_ONCE * 4)
 
 
@@ -43,8 +44,8 @@ class Link:
     `on_progress()` is called whenever more of an unfinished payload has come, and
     `on_awaiting(size)` whenever more of an unfinished message has.
 
-    With a `handshake`, frames wait until the peer has proved itself, and are sealed. Without one
-    the socket is a Unix socket, and files may travel with the messages: received ones queue in
+    With a `handshake`, frames wait until the peer has proved itself, and are encrypted. Without
+    one the socket is a Unix socket, and files may travel with the messages: received ones queue in
     `descriptors`.
     """
 
@@ -56,7 +57,7 @@ class Link:
         on_message: Callable[["Link", Any, memoryview | None], None],
         on_close: Callable[["Link", str], None],
         *,
-        handshake: Handshake | None = None,
+        handshake: "Handshake | None" = None,
         place: Place | None = None,
         on_progress: Callable[[], object] = bool,
         on_awaiting: Callable[[int], object] = bool,
@@ -75,9 +76,9 @@ class Link:
         self._handshake = handshake
         self._local = handshake is None
         self._greeting = handshake.challenge if handshake else b""
-        self._seal: Seal | None = None
-        self._early: list[tuple[bytes, memoryview | None]] = []  # They await the seal.
-        self._queue: deque[bytes | memoryview | Callable[[], bytes]] = deque()
+        self._cipher: _cipher.Cipher | None = None
+        self._unsealed: deque[bytes | memoryview] = deque()  # Each will be one record.
+        self._queue: deque[bytes | memoryview] = deque()  # These go to the socket as they are.
         self._files: deque[File] = deque()
         self._rights = Rights(sock)
         self._flush_due = self._blocked = False
@@ -90,10 +91,10 @@ class Link:
         return self._handshake is None
 
     @property
-    def seals(self) -> tuple[Seal, Seal]:
+    def ciphers(self) -> "tuple[_cipher.Cipher, _cipher.Cipher]":
         """Those of a proven link on a network, for what it sends and for what it receives."""
-        assert self._seal and self._parser.seal
-        return self._seal, self._parser.seal
+        assert self._cipher and self._parser.cipher
+        return self._cipher, self._parser.cipher
 
     def send(
         self, message: object, payload: memoryview | None = None, file: File | None = None
@@ -109,19 +110,12 @@ class Link:
         """Queues a message that is encoded already."""
         if self.closed:
             return
-        if self._seal:
-            frame = sealed(frame, self._seal)
         self.queued_bytes += len(frame) + (len(payload) if payload else 0)
-        if not self.proven:
-            self._early.append((frame, payload))
-            return
-        self._queue.append(frame)
-        if payload and self._seal:
-            self._queue.append(partial(self._seal.payload_code, self._seal.frames, payload))
-            self.queued_bytes += CODE_BYTES
+        queue = self._queue if self._local else self._unsealed
+        queue += (frame,) if self._local else parts_of(frame)
         if payload:
-            self._queue.append(payload)
-        if not self._flush_due and not self._blocked:
+            queue.append(payload)
+        if self.proven and not self._flush_due and not self._blocked:
             self._flush_due = True
             self._loop.call_soon(self.flush)
 
@@ -133,7 +127,7 @@ class Link:
         try:
             while self._greeting:
                 self._greeting = self._greeting[self.socket.send(self._greeting) :]
-            while self._queue:
+            while self._queue or self._seal_more():
                 if not self._write():
                     self._flush_later()
                     break
@@ -167,7 +161,7 @@ class Link:
             self._wait_for_room(False)
             self._loop.remove_reader(self._fd)
             self.socket.close()
-            self._early.clear()
+            self._unsealed.clear()
             self._queue.clear()
             self._files.clear()
             while self.descriptors:
@@ -191,7 +185,7 @@ class Link:
 
     def _write(self) -> bool:
         """Returns False if descriptors must wait for room."""
-        buffers = self._next_buffers()
+        buffers = list(islice(self._queue, _MAX_BUFFERS))
         sent = self._write_with_files(buffers) if self._files else self.socket.sendmsg(buffers)
         if not sent:
             return False
@@ -204,18 +198,14 @@ class Link:
             sent -= len(first)
         return True
 
-    def _next_buffers(self) -> list[bytes | memoryview]:
-        """A payload gets its code as it leaves. Those of a whole state would hold up heartbeats."""
-        buffers: list[bytes | memoryview] = []
+    def _seal_more(self) -> bool:
+        """Records are made only as they leave. Those of a whole state would hold up heartbeats."""
         size = 0
-        for each in list(islice(self._queue, _MAX_BUFFERS)):
-            if callable(each):
-                if size > _CODED_AHEAD_BYTES:
-                    break
-                each = self._queue[len(buffers)] = each()
-            buffers.append(each)
-            size += len(each)
-        return buffers
+        while self._cipher and self._unsealed and size < _SEALED_AHEAD_BYTES:
+            self._queue.append(record := _cipher.seal(self._cipher, self._unsealed.popleft()))
+            self.queued_bytes += _cipher.TAG_BYTES
+            size += len(record)
+        return bool(size)
 
     def _write_with_files(self, buffers: list[bytes | memoryview]) -> int:
         numbers = [file.fileno() for file in islice(self._files, self._rights.window)]
@@ -266,20 +256,17 @@ class Link:
             return self._receive()  # The rest of the payload is probably there already.
         return frames
 
-    def _shake_hands(self, handshake: Handshake) -> None:
+    def _shake_hands(self, handshake: "Handshake") -> None:
         data = self.socket.recv(handshake.wanted)
         self._count(len(data))
         try:
             self._greeting += handshake.feed(data)
-        except WrongSecret:
+        except BadFrame:
             with suppress(OSError):
-                self.socket.send(REFUSAL)
+                self.socket.send(self._greeting + handshake.refusal)
             raise
         if not handshake.wanted:
-            self._seal, self._parser.seal = handshake.seals()
-            early, self._early, self._handshake, self.queued_bytes = self._early, [], None, 0
-            for frame, payload in early:
-                self.send_frame(frame, payload)
+            (self._cipher, self._parser.cipher), self._handshake = handshake.ciphers(), None
         self.flush()
 
     def _count(self, received: int) -> int:

@@ -9,13 +9,14 @@ import socket
 import time
 from asyncio import AbstractEventLoop
 from collections.abc import Callable, Sequence
+from functools import lru_cache, partial
 from itertools import count
 from typing import Any
 
 from samestep.core.errors import UsageError
 from samestep.transport.flow import retry_steadily
 from samestep.transport.frames import Place
-from samestep.transport.handshake import Handshake
+from samestep.transport.handshake import OTHER_VERSION, Handshake
 from samestep.transport.link import Link
 from samestep.transport.lobby import Lobby
 from samestep.transport.names import ip_address_of
@@ -75,6 +76,11 @@ def await_route(peers: Sequence[str]) -> None:
             time.sleep(0.5)
 
 
+@lru_cache(1024)
+def _warn_once(peer: str, reason: str) -> None:
+    log.warning("turned away the connection %s: %s", peer, reason)
+
+
 class Endpoint:
     """One kind of conversation: its messages, and who hears them. Makes the links that carry it."""
 
@@ -105,7 +111,7 @@ class Endpoint:
         A `patient` link that is stuck is given more time, while its peer takes new connections.
         """
         sock, way = socket.socket(), None
-        link = self._link(sock, dialled=True)
+        link = self._link(sock, f"to {address}", dialled=True)
         try:
             sock.connect(way := _resolve(address))
         except BlockingIOError:
@@ -139,7 +145,8 @@ class Endpoint:
             self._pause(server, lobby, wait_s)
             return
         try:
-            link = self._link(server.accept()[0], dialled=False)
+            sock, (host, _) = server.accept()
+            link = self._link(sock, f"from {host}", dialled=False)
         except OSError as error:
             if error.errno in (errno.EMFILE, errno.ENFILE):  # Wait for links to time out.
                 log.warning("cannot accept a connection: %s", error.strerror)
@@ -156,7 +163,12 @@ class Endpoint:
         if server.fileno() >= 0:
             self.loop.add_reader(server.fileno(), self._accept, server, lobby)
 
-    def _link(self, sock: socket.socket, *, dialled: bool) -> Link:
+    def _closed(self, peer: str, link: Link, reason: str) -> None:
+        if reason.startswith(OTHER_VERSION):
+            _warn_once(peer, reason)
+        self._on_close(link, reason)
+
+    def _link(self, sock: socket.socket, peer: str, *, dialled: bool) -> Link:
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _KERNEL_TIMEOUT_S * 1000)
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, _KEEP_ALIVE_S)
@@ -168,7 +180,7 @@ class Endpoint:
             sock,
             self._message_type,
             self._on_message,
-            self._on_close,
+            partial(self._closed, peer),
             handshake=Handshake(self._secret, dialled=dialled),
             place=self._place,
             on_progress=self._on_progress,
