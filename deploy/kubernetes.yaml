@@ -99,7 +99,7 @@ spec:
           persistentVolumeClaim:
             claimName: your-read-write-many-claim
 ---
-# The traffic is not encrypted, so only the job's own pods may reach it.
+# A flood of connections would delay the job, so only its own pods may reach it.
 apiVersion: networking.k8s.io/v1
 kind: NetworkPolicy
 metadata:

@@ -5,6 +5,8 @@ A connection used to prove the secret once, and then trusted every byte. Three s
 
 ## Frames are sealed
 
+This was 0.4.0's way. [Encryption](encryption.md) has since replaced these codes.
+
 The handshake derives one key for each direction. A frame's header holds its lengths and an 8-byte
 code of them, and a 16-byte code of the whole follows its message. Both cover the frame's number.
 

@@ -41,3 +41,5 @@ took 4.3 ms, against 4.4. One machine sends nothing, so it pays nothing. A damag
 
 An independent test ran 16 jobs through a proxy that swapped, repeated, reflected and forged chunks, and found no wrong bit. It found two more costs. Such damage is logged as a
 closed connection. And a last state that is damaged on its way to a spare is sent again only after two machine time-outs.
+
+**Since.** [Encryption](../encryption.md) has replaced these codes and their tests, and takes no interpreter's lock.

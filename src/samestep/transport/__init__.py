@@ -1,1 +1,1 @@
-"""Authenticated links and shared memory."""
+"""Encrypted links and shared memory."""
