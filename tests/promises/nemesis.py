@@ -17,6 +17,7 @@ from pathlib import Path
 import psutil
 
 from .cluster import PATIENCE_S, Broken, send
+from .observer import SAMESTEP
 from .records import Destroyed, Fault, Recorder
 
 WEIGHTS = {
@@ -328,6 +329,7 @@ class Nemesis:
         for node in cluster.coordinators:
             shutil.rmtree(node.folder)
             shutil.copytree(self._old_disks[node][-2], node.folder)
+            subprocess.run([*SAMESTEP, "adopt", "--dir", node.folder], check=True)
         shutil.rmtree(cluster.records.with_name("shared"), ignore_errors=True)
         yield "every coordinator"
         cluster.revive(cluster.nodes)
