@@ -150,5 +150,6 @@ def test_a_leader_without_a_majority_tells_nothing(shell):
     for follower in followers:
         follower.signal(signal.SIGCONT)
     assert cluster.target.status(60).committed_steps == 0
-    assert "nothing to stop" in shell.run("stop", cluster.flag, "--timeout", 3, code=69).err
+    told = shell.run("stop", cluster.flag, "--json", "--timeout", 3).json
+    assert (told["state"], told["run"], told["run_is_open"]) == ("stopped", 1, False)
     cluster.end()
