@@ -16,6 +16,8 @@ if TYPE_CHECKING:
     from samestep.postmortem.load import load_state
     from samestep.worker.group import Group
     from samestep.worker.job import Job, join
+    from samestep.worker.sharded.holder import Piece
+    from samestep.worker.sharded.sharded import Sharded
     from samestep.worker.step import Part, Step
 
 __all__ = [
@@ -27,7 +29,9 @@ __all__ = [
     "Order",
     "Part",
     "Phases",
+    "Piece",
     "SamestepError",
+    "Sharded",
     "Step",
     "UsageError",
     "join",
@@ -40,6 +44,7 @@ _MODULES = (
     "data.phases",
     "worker.group",
     "worker.step",
+    "worker.sharded.sharded",
     "worker.job",
     "postmortem.load",
 )

@@ -25,8 +25,9 @@ def run_first_example(shell, page):
     return shown, done.out.splitlines()
 
 
-def test_the_numpy_example_prints_what_its_page_says(shell):
-    shown, printed = run_first_example(shell, "docs/interface.md")
+@pytest.mark.parametrize("page", ["docs/interface.md", "docs/sharding.md"])
+def test_the_numpy_example_prints_what_its_page_says(shell, page):
+    shown, printed = run_first_example(shell, page)
     assert shown == printed
 
 

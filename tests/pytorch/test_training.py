@@ -43,9 +43,10 @@ def same_weights_three_ways(folder, *program):
     return [float(loss) for loss in re.findall(r"loss ([\d.]+)", outputs[0])]
 
 
-def test_the_numpy_language_model(tmp_path):
+@pytest.mark.parametrize("script", ["language_model.py", "sharded.py"])
+def test_the_numpy_language_model(tmp_path, script):
     index(tmp_path, "corpus")
-    losses = same_weights_three_ways(tmp_path, EXAMPLES / "language_model.py", "--steps", 40)
+    losses = same_weights_three_ways(tmp_path, EXAMPLES / script, "--steps", 40)
     assert losses[-1] < losses[0] - 1.5
 
 

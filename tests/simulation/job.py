@@ -47,7 +47,7 @@ class Home:
 
 
 class Job:
-    AGENT, COORDINATOR = Agent, JobCoordinator
+    AGENT, COORDINATOR, REFEREE = Agent, JobCoordinator, Referee
 
     def __init__(
         self,
@@ -76,7 +76,7 @@ class Job:
         self.by_hand = False  # If so, agents learn their run's number from a leader.
         self.run, self.tokens = 1, count(1)  # The run that the operator has last asked for.
         self.habits, self.carried = program.Habits(), Carried(self)
-        self.referee, self.keeper = Referee(self), Keeper(self)
+        self.referee, self.keeper = self.REFEREE(self), Keeper(self)
         self.ledger = Ledger(world, coordinators, partial(self.COORDINATOR, self))
         prepare(self)
         self.ledger.start()
@@ -331,7 +331,9 @@ def shrunk(random):
     return stack
 
 
-def simulate(world, *, balance=False, alone=False, pair=False, has_callback=False, faults=None):
+def simulate(
+    world, *, balance=False, alone=False, pair=False, has_callback=False, faults=None, job_class=Job
+):
     """With `balance` the job always balances, and is long and patient enough to be followed.
 
     With `alone` it has one machine, whose workers are killed one at a time. With `pair`
@@ -354,7 +356,7 @@ def simulate(world, *, balance=False, alone=False, pair=False, has_callback=Fals
     if pair:
         sizes = [2] if machines == 1 else random.choice([[1], [1], [1, 1, 2]])
     with shrunk(random):
-        job = Job(
+        job = job_class(
             world,
             coordinators=random.choice([1, 3, 3, 3, 5]),
             workers=[random.choice(sizes) + alone for _ in range(machines + random.randint(0, 2))],

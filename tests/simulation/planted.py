@@ -34,6 +34,8 @@ from samestep.protocol.member.local_workers import LocalWorkers
 from samestep.protocol.member.meeting import Meetings
 from samestep.protocol.member.packs import Packs
 from samestep.protocol.member.peer_router import PeerRouter
+from samestep.protocol.member.shards.pieces import Pieces
+from samestep.protocol.member.shards.step import ShardedStep
 from samestep.protocol.member.steps import Steps
 from samestep.protocol.member.worker import Worker
 from samestep.protocol.state_checks import StateChecks
@@ -181,6 +183,11 @@ SURVIVOR_BUGS = {
     "a shrink forgives the replay": (Matching.note_plan, "_single_from = step", "_single_from = 0"),
     "a fault makes a job of one": (Matching.note_plan, " and wanted_machines == 1", ""),
     "an unmatched state finishes": (closing.close_step, "history.matching.upto < step", "False"),
+}
+
+SHARD_BUGS = {
+    "a trial is written in place": (ShardedStep._deal, "Writing.NOWHERE", "Writing.IN_PLACE"),
+    "a torn piece is kept": (Pieces.write, "self.held.pop(", "self.held.get("),
 }
 
 FORK_BUGS = {

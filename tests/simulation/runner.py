@@ -2,7 +2,7 @@
 
 from functools import partial
 
-from . import consensus, forks, job, links, moves
+from . import consensus, forks, job, links, moves, shards
 from .world import Violation, World
 
 SCENARIOS = {
@@ -14,6 +14,7 @@ SCENARIOS = {
     "pairs": partial(job.simulate, pair=True),
     "metrics": job.simulate_with_callback,
     "survivors": job.simulate_survivors,
+    "shards": shards.simulate,
     "forks": forks.simulate,
     "links": links.simulate,
 }

@@ -21,6 +21,7 @@ from .planted import (
     LINK_BUGS,
     METRICS_BUGS,
     MOVE_BUGS,
+    SHARD_BUGS,
     SURVIVOR_BUGS,
     plant,
 )
@@ -51,6 +52,7 @@ MUST_HAPPEN = {
     "pairs": {"lone survivor ahead", "Break", "shared update", "new world size"},
     "metrics": {"metrics delivered again", "followed by a worker", "Break", "new world size"},
     "survivors": {"Matched", "drift found by a replay", "commit on an unmatched state", "Finish"},
+    "shards": {"pieces moved", "pieces from a leaver", "new world size", "lone survivor ahead"},
     "forks": {"fork", "fork at the end", "commit without every rank", "Halt with STOPPED"},
     "links": {
         *("takeover", "damaged payload", "new world size", "View from CHECKPOINT"),
@@ -76,6 +78,7 @@ _QUICKLY_FOUND = {
             ("pairs", 0, 450),
             ("metrics", 0, 300),
             ("survivors", 0, 450),
+            ("shards", 0, 450),
             ("forks", 0, 300),
             ("links", 0, 600),
         ]
@@ -141,6 +144,7 @@ def test_a_seed_replays_in_another_process():
             ("alone", ALONE_BUGS),
             ("metrics", METRICS_BUGS),
             ("survivors", SURVIVOR_BUGS),
+            ("shards", SHARD_BUGS),
             ("forks", FORK_BUGS),
             ("links", LINK_BUGS),
         ]

@@ -83,6 +83,7 @@ class Worker(Process):
     def _listen(self):
         while self._inbox and not self._busy:
             message, data = self._inbox.popleft()
+            self._for_pieces(message, data)
             match message:
                 case Admit():
                     require(self.step is None, f"{self.address} was admitted twice")
@@ -218,6 +219,7 @@ class Worker(Process):
                 for key in random.sample(["seen", "grad"], 2):
                     yield self.job.compute_s * random.random() * self.agent.home.slowness
                     self._contribute(key, slots)
+            yield from self._after_parts(task, held)
             odd = [slot for slot in held if slot % 2]
             yield from self._wait("grad")
             if odd:
@@ -246,6 +248,12 @@ class Worker(Process):
         logs = {"metrics": self._metrics, "has_callback": self.job.habits.has_callback}
         findings = Findings(state, (), self._names, work, layers=layers, **logs)
         self._say(Done(go.run, findings, 0, busy_us))
+
+    def _for_pieces(self, message, data):
+        """See `shards`."""
+
+    def _after_parts(self, task, held):
+        return ()
 
     def _claims(self, go):
         """Yields its slots as it gets them, and None while it waits for more."""

@@ -29,6 +29,11 @@ struct receiver {
 
 /* ---- Sending ---- */
 
+/* A partial sum of only zeros, as of slots that have no gradient, travels as its header alone. */
+static bool is_blank(const char *data, size_t size) {
+    return size && !data[0] && !memcmp(data, data + 1, size - 1);
+}
+
 /* Makes the parcel's two records, which need none of its task's memory. Returns false if it cannot. */
 static bool prepare(struct engine *engine, struct sender *sender, const struct parcel *parcel) {
     struct chunk *chunk = parcel->chunk;
@@ -52,7 +57,9 @@ static bool prepare(struct engine *engine, struct sender *sender, const struct p
             header.checksum = compute(engine, chunk, scratch->data);
             plain = scratch->data;
         }
-        if (task->compresses && (compressed = compress(plain, header.size))) {
+        if (is_blank(plain, header.size)) (compressed = new_buffer(0))->header.wire_size = 0;
+        else if (task->compresses) compressed = compress(plain, header.size);
+        if (compressed) {
             free(scratch);
             scratch = compressed;
         }
@@ -239,7 +246,8 @@ static bool unpack(struct receiver *receiver, char *out) {
     char *wire = receiver->payload->data;
     bool compressed = header->wire_size < header->size;
     if (!open_record(&receiver->cipher, compressed ? wire : out, wire, header->wire_size)) return false;
-    if (compressed) level.expand(out, header->size, (uint8_t *)wire, header->wire_size);
+    if (!header->wire_size) memset(out, 0, header->size);
+    else if (compressed) level.expand(out, header->size, (uint8_t *)wire, header->wire_size);
     return level.checksum(out, header->size, header->offset) == header->checksum;
 }
 

@@ -105,11 +105,12 @@ class ThreadedDataPath:
         own: Parts,
         done: Callable[[Bytes, int], None],
     ) -> _Running:
-        running, size = _Running(self._engine, plan, done), plan.spec.result_bytes
-        if self._pool.has(size):
+        running, size = _Running(self._engine, plan, done), plan.spec.result_bytes * plan.receives
+        if self._pool.has(size) and not plan.spec.lasts:
             self._begin(running, attempt, plan, own, self._pool.allocate(size))
         else:  # Taking gigabytes of new memory can last longer than a heartbeat.
-            made = self._loop.run_in_executor(None, self._pool.allocate, size)
+            take = self._pool.allocate_for_good if plan.spec.lasts else self._pool.allocate
+            made = self._loop.run_in_executor(None, take, size)
             made.add_done_callback(
                 lambda _: self._begin(running, attempt, plan, own, made.result())
             )

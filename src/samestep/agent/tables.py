@@ -43,7 +43,7 @@ def make_tables(plan: Plan, own: Spans, stripes: int) -> Tables:
         parent = _NOBODY if route.parent is None else route.parent
         routes.append(
             (
-                *(route.start * itemsize, (route.stop - route.start) * itemsize),
+                *(route.start * itemsize, (route.stop - route.start) * itemsize * plan.receives),
                 *(stripe, parent, bool(route.subtrees), len(route.sources), recipe.output_bytes),
                 *(len(places), len(route.children), len(folds), len(recipe.folds)),
             )

@@ -134,6 +134,38 @@ class StateSource(IntEnum):
     FRESH = 2  # Rank 0's state as its program built it.
 
 
+class Sharding(Record, frozen=True):
+    """How the program's `Sharded` is cut. See `core.shards.cut`."""
+
+    tensors: int  # A digest of their names, types and shapes, and of which are whole.
+    lengths: tuple[int, ...]  # Each piece's elements,
+    dtypes: bytes  # and its type's code.
+    copies: int  # How many machines are to hold each piece.
+
+
+class Placement(Record, frozen=True):
+    """Which machines hold each piece. See `core.shards.placement`."""
+
+    copies: int
+    seats: tuple[int, ...]  # Places in the view.
+    owners: tuple[int, ...]  # For each piece, an index into `seats`.
+
+
+class Stock(Record, frozen=True):
+    """Pieces that a machine has at the start of a view, and that a new holder lacks."""
+
+    machine: Machine
+    pieces: tuple[int, ...]
+
+
+class Shards(Record, frozen=True):
+    """What a view says of sharded state."""
+
+    tensors: int  # As in `Sharding`.
+    placement: Placement
+    stock: tuple[Stock, ...]
+
+
 class View(Record, frozen=True, tag=2):
     """Assigns ranks to machines, in order, and says how they get the state of step `start`."""
 
@@ -161,6 +193,11 @@ class View(Record, frozen=True, tag=2):
     ahead: int = 0  # The step at which a lone survivor waits for the replay of new workers.
     failed_pass: int | None = None  # The step of a pass that failed, and that must run again.
     survivor: int | None = None  # The rank that waits `ahead`. Until then it holds no slot.
+    shards: Shards | None = None  # At step 0 there are no pieces yet.
+
+    @property
+    def piece_sources(self) -> tuple[Machine, ...]:
+        return tuple(each.machine for each in self.shards.stock) if self.shards else ()
 
     @property
     def job_machines(self) -> tuple[Machine, ...]:
@@ -235,6 +272,7 @@ class Commit(Record, frozen=True, tag=3):
     written: tuple[str, ...] = ()
     retired: tuple[str, ...] = ()  # Only version 0.4 filled this, and nothing reads it.
     delivered: int = 0  # As `Delivered.step`.
+    sharding: Sharding | None = None  # None: as at the step before.
 
 
 class Checkpoint(Record, frozen=True, tag=4):

@@ -25,6 +25,7 @@ from samestep.core.entries import (
     Pacing,
     Resize,
     Settings,
+    Sharding,
     Start,
     StateCheck,
     StateSource,
@@ -122,12 +123,14 @@ class History:
         self.last_halt: Halt | None = None  # How the last run ended, even if it was refused.
         self.resize: Resize | None = None
         self.pacing = Pacing()
+        self.sharding: Sharding | None = None
         self.written: tuple[str, ...] = ()  # See `Commit`.
         self.forks: list[Fork] = []
         self.shared_folders: list[str] = []  # Each that the job has had, with the present one last.
         self.proven_folder = ""  # Which of them it had when it last got further, or stopped.
         self.may_lack_commits = False  # It is set from a `TakeUp` until the job commits or stops.
         self.exit_orders: dict[int, ExitOrder] = {}  # By agent id.
+        self.leaving: tuple[int, ...] = ()  # The agents that the last view or commit sent away.
         self.recent_commits: deque[Commit] = deque(maxlen=100)
         self.recent_views: deque[View] = deque(maxlen=10)
         # What a refused resume leaves the job with: the program that last took it further, and the
@@ -140,6 +143,7 @@ class History:
         # Whether the state at the `break` has been compared, and whether the program then ended.
         self._break_compared = self._break_final = False
         self._change_refuted = False  # Like `refuted`, but of any program other than `_proven`.
+        self._dismissed: set[int] = set()  # Agents that a resize has yet to send away.
         self._served: set[int] = set()  # The agents of every view since the last halt.
 
     @property
@@ -245,6 +249,8 @@ class History:
                 self._note_metrics(entry)
                 self.delivered = entry.delivered
                 self.pacing = entry.pacing or self.pacing
+                self.sharding = entry.sharding or self.sharding
+                self._dismiss_all_but(())
                 self.written += entry.written
                 if not (self.resize and self.view) or self.resize.machines == len(
                     self.view.machines
@@ -284,8 +290,9 @@ class History:
                 self.trial_begun = True
                 self.finished &= entry.start == self.cursor  # A replay is checked to its end.
                 self._served.update(machine.id for machine in entry.machines)
-                dismissal = ExitOrder(Exit.FINISHED, DISMISSAL)
-                self.exit_orders.update(dict.fromkeys(entry.dismissed, dismissal))
+                self._dismissed.update(entry.dismissed)
+                self._dismissed.difference_update(machine.id for machine in entry.machines)
+                self._dismiss_all_but(entry.piece_sources)
                 if entry.source is StateSource.FRESH and not self.cursor:
                     self.checkpoints.clear()  # Nothing yet depends on the old initial state.
                     self.checks.last, self.retention = None, Retention()
@@ -347,6 +354,7 @@ class History:
                 else:
                     self._note_failure(entry.code)
                 self.resize = self._proven_resize
+                self._dismiss_all_but(())
                 exit_order = ExitOrder(entry.code, entry.reason)
                 # A machine that was replaced may wake later, and must not resume the job.
                 told = (self._served - self.exit_orders.keys()).union(entry.agents)
@@ -372,6 +380,12 @@ class History:
     def names_of(self, step: int) -> tuple[str, ...]:
         """The names that the checkpoint of this step holds now."""
         return tuple(sorted(name for name, at in self.named.items() if at == step))
+
+    def _dismiss_all_but(self, needed: Collection[Machine]) -> None:
+        """A machine that is to leave stays until the new holders of its pieces have them."""
+        self.leaving = tuple(sorted(self._dismissed.difference(each.id for each in needed)))
+        self._dismissed.difference_update(self.leaving)
+        self.exit_orders.update(dict.fromkeys(self.leaving, ExitOrder(Exit.FINISHED, DISMISSAL)))
 
     def _release_checkpoints(self, index: int) -> None:
         """Only a run that has got somewhere does this, so a refused resume deletes nothing."""

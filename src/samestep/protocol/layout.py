@@ -56,6 +56,12 @@ def ranks_by_place(view: View) -> list[range]:
     return [range(end - each.workers, end) for each, end in zip(view.machines, ends, strict=True)]
 
 
+def possible_holders(view: View) -> dict[int, Machine]:
+    """By place, the machines that may hold pieces. A survivor that waits can update none."""
+    found = enumerate(zip(view.machines, ranks_by_place(view), strict=True))
+    return {place: machine for place, (machine, ranks) in found if [*ranks] != [view.survivor]}
+
+
 def slots_by_rank(slots: int, world_size: int, ranks: range, without: int | None = None) -> Spans:
     """The slots of these neighbouring ranks, if all but `without` hold their even share."""
     if without is not None:

@@ -17,6 +17,7 @@ from samestep.core.messages.agents import (
     ResultList,
     Vote,
 )
+from samestep.core.messages.shards import HeldPieces
 from samestep.core.reduce.spec import Name
 from samestep.core.reduce.tree import Spans
 from samestep.protocol.halt import MustHalt, left_early
@@ -39,6 +40,7 @@ class Tally:
         self.delivered, self.lagging = 0, False
         self.held: dict[int, Spans] = {}
         self.admitted_at: dict[int, int] = {}  # See `Vote`.
+        self.pieces: HeldPieces | None = None
         self._ranks: dict[str, int] = {}
 
     def add(self, vote: Vote) -> None:
@@ -55,6 +57,8 @@ class Tally:
                     f"step {self.step}: two machines hold different results for "
                     f"{batch.key!r}{others}. Suspect their memory.",
                 )
+        if vote.pieces is not None:
+            self.pieces = _merge_pieces(self.pieces or vote.pieces, vote.pieces, self.step)
         self.machines.update(vote.machines)
         self.listers.update(vote.listers)
         self.lists.update((each.place, each) for each in vote.lists)
@@ -120,6 +124,7 @@ class Tally:
             self.held,
             delivered=self.delivered,
             lagging=self.lagging,
+            pieces=self.pieces,
             admitted_at=self.admitted_at,
         )
 
@@ -232,6 +237,21 @@ def _merge_layers(ours: Layers, theirs: Layers, step: int, between: Callable[[],
                 f"differs {between()}. Change them alike on every rank.",
             )
     return both
+
+
+def _merge_pieces(ours: HeldPieces, theirs: HeldPieces, step: int) -> HeldPieces:
+    if ours.sharding != theirs.sharding:
+        raise MustHalt(Exit.USAGE, "the ranks disagree on the arguments of `Sharded`")
+    if {ours.updates, theirs.updates} == {False, True}:
+        raise MustHalt(Exit.USAGE, f"step {step}: only some ranks called `update` of `Sharded`")
+    if any(ours.digests.get(owner, digest) != digest for owner, digest in theirs.digests.items()):
+        raise MustHalt(
+            Exit.NOT_REPRODUCIBLE,
+            f"before step {step}: two machines' copies of the sharded state differ. The functions "
+            "given to `Sharded` and its `update` must depend only on the piece and on `state`.",
+        )
+    updates = theirs.updates if ours.updates is None else ours.updates
+    return HeldPieces(ours.sharding, ours.digests | theirs.digests, updates)
 
 
 def _differing(ours: dict[str, int], theirs: dict[str, int]) -> str | None:

@@ -235,6 +235,10 @@ class Pool:
         """Whether `allocate` needs no new memory."""
         return size < MIN_SHARED_BYTES or bool(self._free.get(_whole_pages(size)))
 
+    def allocate_for_good(self, size: int) -> Bytes:
+        """New memory, which never comes back."""
+        return np.empty(size, np.uint8) if size < MIN_SHARED_BYTES else _new_region(size).lend(size)
+
     def allocate(self, size: int, *, exposed: bool = False) -> Bytes:
         """Memory that can be sent to another process. It comes back when no view of it is left.
 
@@ -249,7 +253,7 @@ class Pool:
                 self._make_room(pages)
             free = self._free.setdefault(pages, deque())
             used = free.pop()[1] if free else None
-        region = used or Region.create(size, huge=size >= HUGE_PAGE_BYTES and huge_pages_work())
+        region = used or _new_region(size)
         forks, step = _forks.count(), self._step
         if exposed:
             self._exposed[region] = step
@@ -289,6 +293,10 @@ class Pool:
             if not free and size not in self._sizes and size not in self._last_sizes:
                 del self._free[size]
         return dropped
+
+
+def _new_region(size: int) -> Region:
+    return Region.create(size, huge=size >= HUGE_PAGE_BYTES and huge_pages_work())
 
 
 def _whole_pages(size: int) -> int:

@@ -29,6 +29,7 @@ from samestep.worker.map_reduce import map_slots
 from samestep.worker.one_loop import one_loop
 from samestep.worker.prepare.preparers import PREPARERS, Prepare, Preparers
 from samestep.worker.session import Session, session
+from samestep.worker.sharded.sharded import Sharded
 from samestep.worker.start.environment import describe, own_files, started_as
 from samestep.worker.start.program import Program
 from samestep.worker.step import Part, Step
@@ -249,6 +250,10 @@ class Job:
         """
         self._loop.set_callback(callback)
         return callback
+
+    def shard(self, sharded: Sharded) -> None:
+        """Gives the job a `Sharded` that is not in `state`. Call it before the loop."""
+        self._loop.shard(sharded)
 
     def checkpoint(self, name: str) -> None:
         """Saves the state as this pass of the loop leaves it, for `load_state(run, name)`.

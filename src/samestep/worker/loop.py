@@ -20,6 +20,7 @@ from samestep.core.messages.workers import Admit, Go, Left, PassFailed
 from samestep.core.order.order import Order
 from samestep.core.reduce.work import Work
 from samestep.data.feed import Feed
+from samestep.state.contents import parts
 from samestep.state.generators import mark_system_entropy
 from samestep.state.state import State
 from samestep.worker.body.run import BodyRun
@@ -31,6 +32,7 @@ from samestep.worker.seeding import loop_seed, seed_generators
 from samestep.worker.seen import seen
 from samestep.worker.self_check import SelfCheck
 from samestep.worker.session import Abandoned, Session
+from samestep.worker.sharded.sharded import Link, Sharded
 from samestep.worker.start.environment import with_files
 from samestep.worker.step import Step
 
@@ -67,6 +69,7 @@ class Loop:
         self._evaluator, self._step, self._limit = evaluator, admit.step, limit
         self._begun, self._saved = False, saved
         self._preparers: Preparers | None = None
+        self._sharded: Link | None = None
         self._resumed_at, session.waited_s = time.perf_counter(), 0.0
         evaluator.reached(admit.step, in_pass=False)
         seen.job, seen.steps = admit.job, admit.step
@@ -82,9 +85,20 @@ class Loop:
         self.self_check.has_callback = True
         self._session.deliver = Deliverer(self._session, self.self_check, callback).deliver
 
+    def shard(self, sharded: Sharded) -> None:
+        if not isinstance(sharded, Sharded) or self._begun or self.over:
+            raise UsageError("call job.shard with a `Sharded`, before the loop")
+        if self._sharded not in (None, link := Link.of(sharded)):
+            raise UsageError("a job has one `Sharded`. Give it the weights of all the models")
+        link.weights.require_saved(self._state.values)
+        self._sharded = link
+
     def steps(
         self, body: Body, collect: Callable[[Any, BodyRun], Value], preparers: Preparers | None
     ) -> Iterator[tuple[Step, Value]]:
+        for found in (part.get() for part in parts(self._state.values)):
+            if isinstance(found, Sharded):
+                self.shard(found)
         self._begun, self._preparers = True, preparers
         try:
             if preparers:
@@ -95,6 +109,8 @@ class Loop:
             self._state.begin_loop()  # Its guard must not take that restore for training.
             self._saved, self._session.carried_bytes = (), self.self_check.carried_bytes
             self._session.links = self.self_check.links
+            if self._sharded:
+                self._sharded.begin_loop(self._session, self._order.seed)
             while not self.over:
                 # Nothing here refers to the last step's results, so their memory can be reused.
                 committed = self._next(body, collect)
@@ -187,6 +203,8 @@ class Loop:
             finally:
                 step.parts.streams.close()
                 run.release()
+                if self._sharded:
+                    self._sharded.end_run()
             self._session.in_body = False
             self._session.pool.age()
         self._step = seen.steps = number + bool(committed)
@@ -219,6 +237,8 @@ class Loop:
         now = None
         if thorough or go.save or go.check or self_check.due(step.number):
             session.flush()
+            if self._sharded:
+                self._sharded.weights.require_saved(self._state.values)
             self_check.look_outside(surely=thorough or go.save)
             why = "A body may run twice"
             now = self_check.require_unchanged("the body", why) if thorough else self_check.look()

@@ -28,6 +28,11 @@ def loop_seed(seed: int, step: int) -> int:
     return _hash(b"loop %d %d" % (seed, step))
 
 
+def piece_seed(seed: int, step: int, piece: int) -> int:
+    """The seed for an update of one piece of sharded state. It is the same on every holder."""
+    return _hash(b"piece %d %d %d" % (seed, step, piece))
+
+
 def seed_generators(value: int) -> None:
     """Seeds Python's, NumPy's and torch's global generators, the last as soon as it is imported."""
     global _latest

@@ -21,6 +21,7 @@ from samestep.core.messages.evaluation import Answer, Grant
 from samestep.core.messages.gathering import BlobId
 from samestep.core.messages.meeting import Meet, Met
 from samestep.core.messages.metrics import MetricRows
+from samestep.core.messages.shards import ToHolder
 from samestep.core.messages.workers import (
     Began,
     CarriedBytes,
@@ -67,6 +68,7 @@ class Session:
         # Call it when the program is done with the job, with the exception that it ends by.
         self.on_end: Callable[[BaseException | None], None] = lambda _: None
         self.deliver: Callable[[MetricRows], None] | None = None  # See `job.on_metrics`.
+        self.serve_piece: Callable[[ToHolder, Bytes | None], None] | None = None  # See `sharded`.
         self._pid, self._main_exits = os.getpid(), 0
         self._exit_order: ExitOrder | None = None
         self._channel = Channel(descriptor, Envelope[ToWorker])

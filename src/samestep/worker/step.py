@@ -221,6 +221,12 @@ class Part:
         self._run.contribute(self.slot, name, array, op, group.runs if group else (), leaves)
 
 
+def run_of(holder: Step | Part) -> BodyRun:
+    if not isinstance(holder, Step | Part):
+        raise UsageError(f"expected the body's step or one of its parts, not {holder!r:.80}")
+    return holder._run
+
+
 def name_of(key: str, group: Group | None) -> Name:
     if not isinstance(key, str) or not 0 < len(key) <= MAX_KEY_LENGTH:
         raise UsageError(f"a key is a string of 1 to {MAX_KEY_LENGTH} characters, not {key!r:.80}")

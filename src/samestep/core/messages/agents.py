@@ -15,6 +15,7 @@ from samestep.core.entries import LateMetrics, Machine, Policy, Record, Run, Sta
 from samestep.core.errors import Exit
 from samestep.core.messages.evaluation import Answer, Ask, Grant
 from samestep.core.messages.metrics import MetricRows
+from samestep.core.messages.shards import HeldPieces
 from samestep.core.order.order import ORDER_VERSION
 from samestep.core.past import Past
 from samestep.core.reduce.spec import Name, Spec
@@ -234,6 +235,7 @@ class Vote(Record, frozen=True, tag=True):
     lagging: bool = False  # A worker follows alone, so its metrics will be late.
     # By rank, the step at which a worker got its state. It has the earliest two that digested it.
     admitted_at: dict[int, int] = field(default_factory=dict)
+    pieces: HeldPieces | None = None
 
 
 class Stall(Record, frozen=True):
@@ -351,6 +353,7 @@ class Heartbeat(Record, frozen=True, tag=True):
     process: Process = Process()
     delivered: int = 0  # As in `Vote`.
     run: Enrolled = Enrolled()
+    pieces: tuple[int, ...] = ()  # Those of the sharded state that it has, as of `step`.
 
 
 class Packed(Record, frozen=True, tag=True):

@@ -4,6 +4,7 @@ from samestep.core.entries import Record
 from samestep.core.messages.agents import Directive, Packed, StateRequest, Vote
 from samestep.core.messages.following import OfFollowing
 from samestep.core.messages.gathering import OfGathering
+from samestep.core.messages.shards import OfMoves
 from samestep.core.reduce.spec import Spec
 
 
@@ -49,6 +50,6 @@ class StatePiece(Record, frozen=True, tag=True):
     offset: int
 
 
-OfAttempt = Chunk | Started | Packed | Vote | StateRequest | StatePiece | OfGathering
+OfAttempt = Chunk | Started | Packed | Vote | StateRequest | StatePiece | OfGathering | OfMoves
 FromPeer = OfAttempt | OfFollowing
 BetweenAgents = Greeting | Directive | FromPeer

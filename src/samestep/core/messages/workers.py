@@ -11,6 +11,7 @@ from samestep.core.messages.evaluation import Answer, Evaluated, Grant, Wanted
 from samestep.core.messages.gathering import BlobId
 from samestep.core.messages.meeting import Meet, Met
 from samestep.core.messages.metrics import MetricRows, RowsTaken
+from samestep.core.messages.shards import FromHolder, ToHolder
 from samestep.core.past import Past
 from samestep.core.reduce.spec import Name, Spec
 from samestep.core.reduce.tree import Span, Spans
@@ -174,9 +175,8 @@ class Crashing(Record, frozen=True, tag=True):
 
 Give = Donate | GiveCarried
 Given = Donation | CarriedBytes
-ToWorker = (
-    Go | Slots | Result | Committed | Give | Admit | ExitOrder | Grant | Answer | Met | MetricRows
-)
-OfRun = Contribution | SlotClaim | Waiting | Done
+ToRun = Slots | Result | ToHolder | Committed
+ToWorker = Go | ToRun | Give | Admit | ExitOrder | Grant | Answer | Met | MetricRows
+OfRun = Contribution | SlotClaim | Waiting | Done | FromHolder
 OfLoop = Began | Meet | Left | PassFailed | RowsTaken
 FromWorker = Joined | OfRun | OfLoop | Given | Unhurried | Ending | Crashing | Wanted | Evaluated

@@ -40,6 +40,9 @@ class Route:
     subtrees: Spans  # The whole subtrees that the leaves at and below this machine make up.
 
 
+_Role = tuple[int | None, tuple[int, ...], tuple[tuple[int, Spans], ...], Spans]
+
+
 class Router:
     """Finds machine `me`'s routes. `spans` has each machine's leaves, possibly none."""
 
@@ -106,9 +109,7 @@ class Router:
             team = team.parts[part]
         return team.members[bisect_right(self._starts[team.members[0]], cell) - 1]
 
-    def _role(
-        self, head: int, cell: int, turn: int
-    ) -> tuple[int | None, tuple[int, ...], tuple[tuple[int, Spans], ...], Spans]:
+    def _role(self, head: int, cell: int, turn: int) -> _Role:
         """The last four fields of a `Route`. `head` is that of this machine's smallest team."""
         me, led = self._me, self._mine[0]
         if head != me:
@@ -138,6 +139,28 @@ class Router:
             spans = (span for machine in members for span in self._spans[machine])
             self._subtrees[members] = cover_all(spans, self._leaves)
         return self._subtrees[members]
+
+
+def star(
+    elements: int,
+    itemsize: int,
+    spans: Sequence[Spans],
+    leaves: int,
+    me: int,
+    receivers: Sequence[int],
+    salt: int,
+) -> list[Route]:
+    """Machine `me`'s routes if only `receivers` get the result. The first owns every chunk."""
+    owner, subtrees = receivers[0], cover_all(spans[me], leaves)
+    role: _Role = owner, (), (), subtrees
+    if me == owner:
+        others = ((at, cover_all(held, leaves)) for at, held in enumerate(spans) if at != me)
+        role = None, tuple(receivers[1:]), tuple(x for x in others if x[1]), ((0, leaves),)
+    length = max(CHUNK_BYTES // itemsize // GRAIN, 1) * GRAIN
+    return [
+        Route(start, min(start + length, elements), salt % _SPREAD + index, *role)
+        for index, start in enumerate(range(0, elements, length))
+    ]
 
 
 def _slice_starts(members: Sequence[int], shares: bytes, cells: int) -> list[int]:

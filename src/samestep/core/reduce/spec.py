@@ -40,6 +40,7 @@ class Spec(Record, frozen=True, cache_hash=True, dict=True):
     first: int  # The group's slots from this one on contribute,
     leaves: int  # and this many do. The others only receive.
     packed: bool = False  # Whether it is a pack of other keys. See `packing`.
+    piece: int | None = None  # The piece of sharded state that it is for. See `core.shards.specs`.
 
     @property
     def name(self) -> Name:
@@ -71,6 +72,11 @@ class Spec(Record, frozen=True, cache_hash=True, dict=True):
     def copies(self) -> bool:
         """Whether the result is the contributions end to end, with no arithmetic."""
         return self.op not in arithmetic.OPS
+
+    @property
+    def lasts(self) -> bool:
+        """Whether workers keep the result's very memory, which must then never be used again."""
+        return self.piece is not None and self.copies
 
     def members_below(self, slot: int) -> int:
         if not self.members:

@@ -86,6 +86,8 @@ def close_step(
         return REPLAYED
     if term.delivery.taken:
         commit = replace(commit, delivered=term.delivery.taken)
+    if tally.pieces and tally.pieces.sharding != history.sharding:
+        commit = replace(commit, sharding=tally.pieces.sharding)
     if term.pace.known != history.pacing:
         commit = replace(commit, pacing=term.pace.known)
     if directive.action is Action.SKIP:

@@ -40,6 +40,7 @@ _LINGER_S = 0.02  # A shorter step costs little to compute again, and would feel
 def may_cover(history: History, policy: Policy) -> bool:
     """Whether the job may go on without some of its ranks, as far as the ledger says."""
     balances = history.start is not None and history.start.balance
+    balances &= history.sharding is None  # Every machine holds pieces, so none can be left out.
     settled = history.trial is None and history.broke_at is None and not history.finished
     settled &= history.view is None or history.view.ahead != history.cursor
     return balances and settled and history.cursor > 0 and policy.recover is not Recover.ORIGIN

@@ -155,9 +155,10 @@ class Leader:
         match entry, self._phase:
             case View() as view, _:
                 term.take_members()
-                term.send_away(view.dismissed)
+                term.send_away(term.history.leaving)
                 self._phase = Running(term, self._cover, view)
             case Commit(), Running() as running:
+                term.send_away(term.history.leaving)
                 self._end_view(running.pass_step())
             case Start() | Checkpoint() | Finish(), Running() as running:
                 running.refresh()

@@ -28,13 +28,14 @@ class Monitor:
     def __init__(self, term: Term, view: View) -> None:
         self.fault = ""  # The first reason why this view cannot go on.
         self._term, self._view = term, view
+        self._sources = view.donors + view.piece_sources
         self._exited: set[int] = set()  # The members whose workers have all exited with code 0.
 
     def hear(self, heartbeat: Heartbeat) -> None:
         """Takes a heartbeat of this view."""
         if heartbeat.loop.exited and heartbeat.machine.id in self._term.members:
             self._exited.add(heartbeat.machine.id)
-        if heartbeat.machine.id in self._term.members or heartbeat.machine in self._view.donors:
+        if heartbeat.machine.id in self._term.members or heartbeat.machine in self._sources:
             self.fault = self.fault or heartbeat.trouble
         if heartbeat.loop.rewind and heartbeat.machine.id in self._view.behind:
             self.fault = self.fault or "a follower's pass failed, and must run again"
@@ -92,7 +93,7 @@ class Monitor:
         # A machine whose workers have exited may still owe another the state.
         owing = at_start and not self._exited.issuperset(view.needy)
         working = contributors(view, self._term.directive.following)
-        for machine in working + (view.donors if at_start and not view.behind else ()):
+        for machine in working + (self._sources if at_start and not view.behind else ()):
             if (owing or machine.id not in self._exited) and self._term.roster.lost(machine):
                 return f"the machine at {machine.address} went silent"
         return ""

@@ -10,7 +10,7 @@ from samestep.core.errors import Exit
 from samestep.core.messages.agents import Heartbeat, Trust
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History
-from samestep.protocol.leader import carried
+from samestep.protocol.leader import carried, shards
 from samestep.protocol.leader.proofs import least_trust
 from samestep.protocol.old_runs import would_lack_modes
 
@@ -146,6 +146,8 @@ def newest_checkpoint(
         (each for each in history.checkpoints if first <= each <= last), reverse=True
     ):
         known = history.checkpoints[step]
+        if history.sharding and step:
+            continue  # It lacks the pieces.
         keepers = [
             (f, each) for f in known.files for each in heartbeats.values() if f in each.files
         ]
@@ -256,6 +258,8 @@ def _live_state(
     ]
     live = max(steps, default=-1)
     holders = [heartbeat for heartbeat in answers if heartbeat.holds == live]
+    if not shards.are_whole(history, live, heartbeats):
+        return -1, []
     if carried.must_go_back(history, policy, live, holders):
         return -1, []
     return live, [heartbeat.machine for heartbeat in holders]

@@ -23,7 +23,7 @@ from samestep.core.reduce.spec import spell
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import first_job_id
 from samestep.protocol.layout import ranks_by_place
-from samestep.protocol.leader import carried, survivor, unstarted
+from samestep.protocol.leader import carried, shards, survivor, unstarted
 from samestep.protocol.leader.cover import Cover
 from samestep.protocol.leader.leavers import Leavers, reason_to_stay
 from samestep.protocol.leader.proofs import least_trust, rank_to_restart
@@ -196,7 +196,7 @@ class RollCall:
         behind: tuple[int, ...] = (),
     ) -> View:
         roster, date = self._roster, self._port.date()
-        return View(
+        view = View(
             self._directive.view + 1,
             machines,
             **recovery._asdict(),
@@ -211,6 +211,7 @@ class RollCall:
             else (),
             behind=behind,
         )
+        return shards.placed(self._history, view, roster.heartbeats, roster.within_reach(machines))
 
     @property
     def _job_machines(self) -> tuple[Machine, ...]:

@@ -159,9 +159,10 @@ class Roster:
         return self._fill(members, wanted, resize, left_out)
 
     def within_reach(self, machines: Iterable[Machine]) -> dict[int, Heartbeat]:
-        """The heartbeats, less the checkpoints of spares with a bad link to these machines."""
+        """The heartbeats, less all that is held by spares with a bad link to these machines."""
         cut_off = self.links.cut_off({each.id for each in machines}) & self.heartbeats.keys()
-        return self.heartbeats | {x: replace(self.heartbeats[x], files=()) for x in cut_off}
+        bare = {x: replace(self.heartbeats[x], files=(), pieces=()) for x in cut_off}
+        return self.heartbeats | bare
 
     def replace_slow(self, slow: Sequence[Machine], members: Sequence[Machine]) -> list[Machine]:
         """Chooses the slow members that spares of the same size will replace in the next view."""

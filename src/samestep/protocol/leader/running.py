@@ -15,7 +15,7 @@ from samestep.core.messages.agents import (
 )
 from samestep.protocol.agreement import Agreement
 from samestep.protocol.layout import among_contributors, may_leave_one, vote_heads
-from samestep.protocol.leader import carried, proofs
+from samestep.protocol.leader import carried, proofs, shards
 from samestep.protocol.leader.closing import REPLAYED, close_step
 from samestep.protocol.leader.cover import Cover
 from samestep.protocol.leader.cover_review import CoverReview
@@ -250,6 +250,8 @@ class Running:
         term = self._term
         if self._resizing and step == term.history.cursor:
             return EndOfView(f"resizing to {term.wanted_machines} machines", resize=True)
+        if step == term.history.cursor and shards.should_move(term.history, self._view):
+            return EndOfView("to place the sharded state anew", planned=True)
         for follower in map(term.members.__getitem__, self._cover.following):
             if term.roster.lost(follower):
                 return EndOfView(f"the machine at {follower.address} went silent")

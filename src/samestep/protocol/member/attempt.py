@@ -18,6 +18,7 @@ from samestep.core.messages.workers import Contribution, Done, Result, Waiting
 from samestep.core.reduce import arithmetic, packing, tree
 from samestep.core.reduce.combine import Bytes
 from samestep.core.reduce.spec import Name, Spec, label, spell
+from samestep.core.shards.specs import NORM, WEIGHTS
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.layout import vote_team
 from samestep.protocol.leader.stalls import SAMPLED_KEYS
@@ -28,6 +29,8 @@ from samestep.protocol.member.held_results import HeldResults, Outcome
 from samestep.protocol.member.local_workers import LocalWorkers
 from samestep.protocol.member.packs import Packs
 from samestep.protocol.member.plans import Plans
+from samestep.protocol.member.shards.pieces import Pieces
+from samestep.protocol.member.shards.step import ShardedStep
 from samestep.protocol.member.worker import Worker
 from samestep.protocol.member.worker_run import specs_of
 from samestep.protocol.ports import MemberPort
@@ -50,6 +53,7 @@ class Attempt:
         self,
         port: MemberPort,
         local_workers: LocalWorkers,
+        pieces: Pieces,
         plans: Plans,
         step: int,
         earlier: dict[Name, Outcome],
@@ -63,6 +67,10 @@ class Attempt:
         self.for_followers: list[Item] = []  # With `balance`, the results that reach every rank.
         self.exchange = Exchange(port, plans, step, self._reduced)
         self.packs = Packs(port.network, layout, step, self.exchange, self._pack_reduced, backlog)
+        self.shards = ShardedStep(
+            port, local_workers, pieces, layout, self.exchange, backlog, self._reduced
+        )
+        self.accepts = self.shards.accepts
         self._port, self._local_workers = port, local_workers
         self._earlier, self._fail, self._backlog = earlier, fail, backlog
         self._is_gathering = is_gathering
@@ -95,6 +103,7 @@ class Attempt:
         """Cancels what still runs. Its parts then refer to it no more, so it is freed at once."""
         self._backlog.clear()
         self.exchange.close()
+        self.shards.close()
         del self.packs
 
     def began(self, worker: Worker) -> None:
@@ -118,6 +127,8 @@ class Attempt:
         self._contributed_at = self._port.now()
         if contribution.listing:
             self.packs.add(packing.described(contribution.listing), contribution.span, data)
+        elif contribution.spec.piece is not None:
+            self.shards.contribute(contribution.spec, contribution.span, data)
         else:
             self.exchange.contribute(contribution.spec, contribution.span, data)
 
@@ -143,9 +154,9 @@ class Attempt:
             self._port.workers.send(worker.local_rank, message, result.data)
 
     def try_vote(self) -> None:
-        if self.vote is not None or self._pending or self._is_gathering():
+        if self.vote is not None or not self._has_pieces() or self._pending or self._is_gathering():
             return
-        workers = self._voters
+        workers = self._local_workers.voters
         dones = [worker.run.done for worker in workers if worker.run and worker.run.done]
         if not self._local_workers.present or len(dones) < len(workers):
             return
@@ -161,6 +172,7 @@ class Attempt:
             held += self._local_workers.dealer.unclaimed
         own.held[self.layout.place] = tuple(held)
         own.late_metrics = dict(self._local_workers.late_metrics)
+        own.pieces = self.shards.for_vote()
         own.delivered = self._local_workers.delivered
         own.lagging = any(x.absent and x.step is not None for x in self._local_workers.all)
         busy_us = max((each.read_us + each.compute_us for each in dones), default=0)
@@ -209,10 +221,10 @@ class Attempt:
         """What each rank awaits and has given to these keys, so the leader can explain a stall."""
         contributed: dict[Spec, dict[int, tree.Spans]] = {}
         # One more than the leader asks about tells it that there are others.
-        sample = nsmallest(SAMPLED_KEYS + 1, {spec.name for spec in self._pending})
+        sample = nsmallest(SAMPLED_KEYS + 1, {x.name for x in self._pending - {NORM, WEIGHTS}})
         awaited: dict[Name, set[int]] = {name: set() for name in sample}
         asked = set(about)
-        workers = self._voters
+        workers = self._local_workers.voters
         held = {worker.rank: self._local_workers.slots_of(worker) for worker in workers}
         for rank, run in (
             (worker.rank, worker.run) for worker in workers if worker.run is not None
@@ -234,6 +246,7 @@ class Attempt:
             exited=tuple(worker.rank for worker in workers if worker.exited or worker.left_here),
             awaiting_state=self._is_short
             or self._is_gathering()
+            or any(x.run and x.run.waiting == NORM.name for x in workers)
             or any(x.run.lingering if x.run else not x.exited for x in workers),
             held=held,
             threads_at_work=any(
@@ -242,9 +255,12 @@ class Attempt:
             threaded=any(x.run and x.run.threaded for x in workers),
         )
 
-    @property
-    def _voters(self) -> list[Worker]:
-        return [worker for worker in self._local_workers.present if not worker.ahead]
+    def _has_pieces(self) -> bool:
+        try:
+            return self.shards.advance()
+        except MustHalt as halt:
+            self._fail(halt)
+            return False
 
     @property
     def _is_short(self) -> bool:
@@ -254,6 +270,9 @@ class Attempt:
     def _reduced(self, spec: Spec, data: Bytes, checksum: int) -> None:
         if spec.packed:
             self.packs.reduced(spec, data)
+        elif spec.piece is not None:
+            self.shards.reduced(spec, data, checksum)
+            self.try_vote()
         else:
             self._completed(_Result(spec, data, {spec.name}), [_outcome(spec, data, checksum)])
 
@@ -278,6 +297,7 @@ class Attempt:
         self._complete |= result.names
         if self.layout.counts is not None and not spec.members:
             self.for_followers.append(Item(spec, result.data, result.listing))
+        self.shards.hear_call(spec, result.data)
         self._pending.difference_update(specs)
         for worker, slots in zip(
             self._local_workers.all, self.layout.slots_by_local_rank, strict=True

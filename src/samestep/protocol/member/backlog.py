@@ -7,7 +7,7 @@ from samestep.protocol.ports import MemberPort
 
 _TASKS_IN_A_TURN = 128
 
-Task = Callable[[], None]
+Task = Callable[[], object]
 
 
 class Backlog:

@@ -11,6 +11,8 @@ from samestep.protocol.member.evaluations import EvaluationRelay
 from samestep.protocol.member.gathering import Gathering
 from samestep.protocol.member.local_workers import LocalWorkers
 from samestep.protocol.member.meeting import Meetings
+from samestep.protocol.member.shards.moves import Moves
+from samestep.protocol.member.shards.pieces import Pieces
 from samestep.protocol.member.state_transfer import StateTransfer
 from samestep.protocol.ports import MemberPort
 
@@ -23,6 +25,7 @@ class Context:
         self.meetings = Meetings(port, self.local_workers)
         self.evaluations = EvaluationRelay(port, self.local_workers, me.id)
         self.rows = RowRelay(port, self.local_workers)
+        self.pieces = Pieces()
 
         # Only `directives.py` changes these, when it hears from the leader.
         self.view: View | None = None
@@ -30,11 +33,12 @@ class Context:
         self.directive = Directive(0, 0, 0, 0, Action.WAIT)
         self.policy = policy  # The agent's own options apply until a view brings the job's.
 
-        # Only `steps.py` changes these. The last three belong to this view and step.
+        # Only `steps.py` changes these. The last four belong to this view and step.
         self.step = 0
         self.attempt: Attempt | None = None
         self.transfer: StateTransfer | None = None
         self.gathering: Gathering | None = None
+        self.moves: Moves | None = None
 
         self.progress_at = port.now()  # Waiting is measured from this time.
         self.following_at = -inf  # When it last applied a step as a follower, or got part of one.

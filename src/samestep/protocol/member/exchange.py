@@ -92,11 +92,16 @@ class Exchange:
         """Raises `Garbled` if the payload is damaged."""
         if message.spec in self._finished:
             return
-        plan = self._plans.plan(message.spec)
-        if not plan.own_leaves and plan.spec not in self._running:
-            self._start(plan)
+        plan = self.expect(message.spec)
         if isinstance(message, Chunk):
             self._small_one(plan).receive(message, payload)
+
+    def expect(self, spec: Spec) -> Plan:
+        """Starts a reduction that has begun elsewhere, unless this machine must contribute."""
+        plan = self._plans.plan(spec)
+        if not (plan.own_leaves or spec in self._running or spec in self._finished):
+            self._start(plan)
+        return plan
 
     def _start(self, plan: Plan) -> None:
         own = self._own[plan.spec]

@@ -82,7 +82,7 @@ class Heartbeats:
 
     def damaged(self, sender: int) -> None:
         view, me = self._context.view, self._context.me
-        for machine in view.machines + view.donors if view else ():
+        for machine in view.machines + view.donors + view.piece_sources if view else ():
             if machine.id == sender:
                 way = f"from {machine.address} to {me.address}"
                 self._link_failed(machine, f"data was damaged on its way {way}")
@@ -91,6 +91,8 @@ class Heartbeats:
         view, me, workers = self._context.view, self._context.me, self._context.local_workers.all
         following = self._context.directive.following
         needed = view.machines + view.donors if view else ()
+        if view and (moves := self._context.moves):  # A source may leave once it has given all.
+            needed += (*moves.asked.values(), *{me}.intersection(view.piece_sources))
         needed = tuple(each for each in needed if each.id not in following)
         if machine in needed and me in needed:  # A link that is left from an old view may fail.
             self._unreachable.add(machine.id)
@@ -147,6 +149,7 @@ class Heartbeats:
             step=context.step,
             delivered=local_workers.delivered,
             run=self.run,
+            pieces=tuple(sorted(context.pieces.stock)),
             activity=self._activity(idle=idle),
             loop=self._loop_progress(),
             follower=Following(local_workers.needs_parts, self.followed, context.caught_up),

@@ -54,6 +54,10 @@ class LocalWorkers:
         return [worker for worker in self.all if not worker.absent]
 
     @property
+    def voters(self) -> list[Worker]:
+        return [worker for worker in self.present if not worker.ahead]
+
+    @property
     def have_state(self) -> bool:
         return any(worker.step is not None for worker in self.all)
 
@@ -139,6 +143,7 @@ class LocalWorkers:
         """Kills all the workers, and starts no others."""
         for worker in self.all:
             self._processes.kill(worker.local_rank)
+            worker.drop_errands()
         self.all = []
         self.cut_short.clear()
         self.late_metrics = {}  # The leader no longer waits for them.
@@ -153,6 +158,7 @@ class LocalWorkers:
             if each.in_pass or each.backlog:
                 self.cut_short.add(each.rank)
             self._processes.kill(each.local_rank, show_stack=show_stack and each is worker)
+            each.drop_errands()
             self.all[each.local_rank] = self._spawn(each.local_rank, each.rank)
 
     def replace_all(self) -> None:

@@ -14,6 +14,7 @@ from samestep.core.messages.agents import Packed, StateRequest, Vote
 from samestep.core.messages.following import Fetch, FetchSoon, Gone, Piece
 from samestep.core.messages.gathering import BlobOffer, BlobPiece, BlobRequest
 from samestep.core.messages.peers import Chunk, FromPeer, OfAttempt, Started, StatePiece
+from samestep.core.messages.shards import PiecePart, PieceRequest
 from samestep.core.reduce.combine import Bytes
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.member.backlog import Backlog
@@ -70,7 +71,7 @@ class PeerRouter:
         current = theirs == ours
         try:
             match message:
-                case Chunk() | Started() if current and attempt:
+                case Chunk() | Started() if current and attempt and attempt.accepts(message.spec):
                     attempt.exchange.receive(message, payload)
                 case Packed() if current and attempt:
                     attempt.packs.hear(message)
@@ -85,6 +86,8 @@ class PeerRouter:
                     context.gathering.receive(message, payload)
                     if attempt:
                         attempt.try_vote()
+                case PieceRequest() | PiecePart() if current and context.moves:
+                    context.moves.receive(message, payload)
                 case _Damage() if current:
                     self._heartbeats.damaged(message.sender)
                 case _:

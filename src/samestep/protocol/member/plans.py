@@ -1,14 +1,16 @@
 """One machine's part in each reduction. It is worked out once, and serves for many steps."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 
-from samestep.core.entries import Machine, digest_of
+from samestep.core.entries import Machine, Placement, digest_of
 from samestep.core.reduce import schedule, teams, tree
 from samestep.core.reduce.combine import Adding, Bytes, Copying, Recipe, combiner
 from samestep.core.reduce.spec import Spec
 from samestep.core.reduce.teams import Learned, Routing, Schedule
 from samestep.core.reduce.tree import Span, Spans
+from samestep.core.shards.placement import holders_of
+from samestep.core.shards.specs import EVERY_PIECE
 from samestep.protocol.layout import MachineLayout
 
 _MAX_PLANS = 4096
@@ -26,7 +28,7 @@ class Plan:
     """One machine's part in every reduction of one spec."""
 
     spec: Spec
-    machines: list[Machine]  # The machines that get the result. Routes refer to them by index.
+    machines: list[Machine]  # The machines that take part. Routes refer to them by index.
     me: int  # This machine's index in `machines`.
     own_leaves: int
     routes: list[schedule.Route]
@@ -35,6 +37,7 @@ class Plan:
     team: Sequence[int]  # The smallest team that this machine is in.
     large: bool  # Whether it runs on the data threads. All machines agree on this.
     to_tell: list[Machine]  # Machines that contribute nothing, and hear of its start from us.
+    receives: bool = True  # If not, this machine only sends, and its part never completes.
     _recipes: dict[Spans, list[Recipe]] = field(default_factory=dict)
 
     def recipes(self, own: Spans) -> list[Recipe]:
@@ -46,8 +49,10 @@ class Plan:
 
 
 class Plans:
-    def __init__(self, layout: MachineLayout) -> None:
-        self.layout = layout
+    def __init__(
+        self, layout: MachineLayout, placement: Callable[[], Placement | None] = lambda: None
+    ) -> None:
+        self.layout, self._placement = layout, placement
         self._plans: dict[Spec, Plan] = {}
         self._routing = Routing()
 
@@ -77,8 +82,15 @@ class Plans:
         layout = self.layout
         places = [place for place, held in enumerate(layout.slots_by_place) if spec.reaches(held)]
         spans = [spec.leaves_of(layout.slots_by_place[place]) for place in places]
+        if spec.piece is not None:
+            placement = self._placement()
+            assert placement is not None and not layout.following
+            if spec.piece != EVERY_PIECE:
+                return self._plan_for_piece(spec, spans, holders_of(placement, spec.piece))
+            leaves = {place: ((seat, seat + 1),) for seat, place in enumerate(placement.seats)}
+            spans = [leaves.get(place, ()) for place in places]
         me, how = places.index(layout.place), combiner(spec)
-        size, salt = how.elements * how.itemsize, digest_of(spec.name)
+        salt = digest_of(spec.name)
         machines = [layout.view.machines[place] for place in places]
         everyone, seats = len(places) == len(layout.seats), tuple(layout.seats[x] for x in places)
         routes, balanced = [], False
@@ -89,9 +101,6 @@ class Plans:
             shares = bytes(given[seat] for seat in seats) if by_shares and given else b""
             routes += router.routes(elements, how.itemsize, salt, shares)
             balanced |= by_shares
-        inputs = 1 if spec.copies else -(-spec.leaves // len(places))
-        # A payload may hold a row for each leaf.
-        most = size if spec.copies else spec.leaves * max(size, how.elements * _WIDEST_PARTIAL)
         return Plan(
             spec=spec,
             machines=machines,
@@ -101,9 +110,39 @@ class Plans:
             combiner=how,
             balanced=balanced,
             team=router.team,
-            large=size * (inputs + 1) >= LARGE_BYTES or most > _FRAME_BYTES,
+            large=_is_large(spec, how, len(places)),
             to_tell=[machines[place] for place in _to_tell(spans, me)],
         )
+
+    def _plan_for_piece(self, spec: Spec, spans: list[Spans], holders: Sequence[int]) -> Plan:
+        """Its owner adds up its sum for the holders, and sends its weights to all."""
+        me, owner, how, count = self.layout.place, holders[0], combiner(spec), len(spans)
+        receivers = [(owner + turn) % count for turn in range(count)] if spec.copies else holders
+        if spec.copies:
+            spans = [((0, 1),) if place == owner else () for place in range(count)]
+        salt = digest_of(spec.name)
+        return Plan(
+            spec=spec,
+            machines=list(self.layout.view.machines),
+            me=me,
+            own_leaves=tree.size(spans[me]),
+            routes=schedule.star(
+                how.elements, how.itemsize, spans, spec.leaves, me, receivers, salt
+            ),
+            combiner=how,
+            balanced=False,
+            team=(),
+            large=_is_large(spec, how, count),
+            to_tell=[],
+            receives=me in receivers,
+        )
+
+
+def _is_large(spec: Spec, how: Adding | Copying, machines: int) -> bool:
+    size, inputs = how.elements * how.itemsize, 1 if spec.copies else -(-spec.leaves // machines)
+    # A payload may hold a row for each leaf.
+    most = size if spec.copies else spec.leaves * max(size, how.elements * _WIDEST_PARTIAL)
+    return size * (inputs + 1) >= LARGE_BYTES or most > _FRAME_BYTES
 
 
 def _is_tiny(spec: Spec) -> bool:

@@ -16,6 +16,7 @@ from samestep.core.messages.peers import Chunk
 from samestep.core.reduce.arithmetic import checksum
 from samestep.core.reduce.combine import Bytes, Recipe
 from samestep.core.reduce.schedule import Route
+from samestep.core.shards.specs import zeros
 from samestep.protocol.member.plans import Parts, Plan
 from samestep.protocol.ports import MemberPort
 
@@ -63,6 +64,9 @@ class Reduction:
     def receive(self, chunk: Chunk, payload: Bytes) -> None:
         route = self._plan.routes[chunk.index]
         offset = route.start * self._plan.combiner.itemsize if chunk.is_result else 0
+        if not (payload.size or chunk.is_result):
+            subtrees = dict(route.sources)[chunk.sender]
+            payload = zeros(self._plan.combiner.payload_bytes(route, subtrees))
         if checksum(payload, offset) != chunk.checksum:
             raise Garbled(self._plan.machines[chunk.sender])
         if chunk.is_result and chunk.index not in self._finished:
@@ -76,7 +80,8 @@ class Reduction:
     @cached_property
     def _result(self) -> Bytes:
         """Allocated late, so that it can reuse memory that workers return as they contribute."""
-        return self._port.data.allocate(self._plan.spec.result_bytes)
+        spec = self._plan.spec
+        return (self._port.allocate if spec.lasts else self._port.data.allocate)(spec.result_bytes)
 
     def _result_of(self, route: Route) -> Bytes:
         itemsize = self._plan.combiner.itemsize
@@ -95,7 +100,8 @@ class Reduction:
         else:
             out = np.empty(recipe.output_bytes, np.uint8)
             total = self._plan.combiner.compute(out, route, recipe, held)
-            self._send(route.parent, index, out, total, is_result=False)
+            is_blank = self._plan.spec.piece is not None and not out.any()
+            self._send(route.parent, index, out[:0] if is_blank else out, total, is_result=False)
 
     def _finish(self, index: int, total: int) -> None:
         route = self._plan.routes[index]

@@ -26,6 +26,7 @@ from samestep.protocol.member.heartbeats import Heartbeats
 from samestep.protocol.member.held_results import Outcome
 from samestep.protocol.member.peer_router import PeerRouter
 from samestep.protocol.member.plans import Plans
+from samestep.protocol.member.shards.moves import Moves
 from samestep.protocol.member.state_transfer import StateTransfer
 from samestep.protocol.member.worker import Worker
 
@@ -55,6 +56,10 @@ class Steps:
             self._earlier = {}
         self._plans = None
         self._begin_step(step)
+        try:
+            self._context.pieces.begin_view(view, self._context.place)
+        except MustHalt as halt:
+            self._heartbeats.failure = halt.exit_order
         self.supplier.begin_view()
         self.follower.fetcher.begin_view()
 
@@ -69,6 +74,7 @@ class Steps:
         for worker in done:
             attempt.deliver(worker)
         assert attempt.vote is not None
+        attempt.shards.commit()
         alone.keep(self._context, attempt.for_followers, attempt.vote)
         self._move_on(done, attempt.for_followers, attempt.vote.findings, voted=True)
         if not replayed:
@@ -107,9 +113,35 @@ class Steps:
         is_settled = directive.admit or view.source is StateSource.LIVE
         if context.place is not None and directive.slots and is_settled:
             self._run(view, context.place)
+        self.advance_pieces()
         self.peers.retry_early()
         if context.gathering is not None and context.attempt is not None:
             context.attempt.try_vote()
+
+    def advance_pieces(self) -> None:
+        """Call when a piece of sharded state has come, or a worker is done with one."""
+        context, heartbeats = self._context, self._heartbeats
+        is_over = context.directive.action in (Action.WAIT, Action.FINISH) or heartbeats.failure
+        if context.view is None or context.pieces.placement is None or is_over:
+            return
+        if context.moves is None:
+            context.moves = self._moves(context.view)
+        context.moves.advance()
+        if context.attempt is not None:
+            context.attempt.try_vote()
+
+    def _moves(self, view: View) -> Moves:
+        def changed(trouble: str) -> None:
+            context.note_progress()
+            if not trouble:
+                self.advance_pieces()
+            elif context.moves is moves:
+                self._heartbeats.abort(trouble)
+
+        context = self._context
+        damaged = partial(self.peers.damaged, view.number, context.step)
+        moves = Moves(self._port, context.pieces, context.me, view, changed, damaged)
+        return moves
 
     def _follow(self, view: View) -> None:
         context, follower = self._context, self.follower
@@ -163,7 +195,8 @@ class Steps:
             if step == self._earlier_ahead[0]:
                 self._earlier, self._earlier_ahead = self._earlier_ahead[1], (0, {})
         context.step, context.attempt, context.transfer = step, None, None
-        context.gathering = None
+        context.gathering = context.moves = None
+        context.pieces.move_to(step)
         self._port.data.move_to(context.view.number if context.view else 0, step)
         self._port.step_began()
         self.follower.fetcher.move_to(step)
@@ -212,7 +245,9 @@ class Steps:
         shared = directive.counts, directive.following, directive.routing.schedule, directive.loads
         wanted = directive.slots, *shared, view.survivor if step < view.ahead else None
         if self._plans is None or self._plans.layout.given != wanted:
-            self._plans = Plans(MachineLayout(view, place, *wanted))
+            self._plans = Plans(
+                MachineLayout(view, place, *wanted), lambda: context.pieces.placement
+            )
         plans, attempt = self._plans, context.attempt
         if attempt is None:
             plans.follow(directive.routing)
@@ -220,6 +255,7 @@ class Steps:
             attempt = Attempt(
                 self._port,
                 context.local_workers,
+                context.pieces,
                 plans,
                 step,
                 self._earlier,
@@ -227,6 +263,7 @@ class Steps:
                 Backlog(self._port, context.note_progress),
                 lambda: context.gathering is not None and context.gathering.is_awaited,
             )
+            attempt.shards.doubts = step == view.start or directive.witness is not None
         saves_soon = self._checkpoints.saves_soon(plans.layout.view) or self.supplier.gives_soon
         try:
             started = context.assignments.assign(

@@ -9,7 +9,7 @@ can exit in any phase. It then keeps that phase, because the leader needs to kno
 """
 
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from enum import Enum, auto
 from typing import NamedTuple
 
@@ -18,12 +18,15 @@ from samestep.core.messages.agents import Action, Findings, Trust
 from samestep.core.messages.evaluation import Ask
 from samestep.core.messages.gathering import BlobId
 from samestep.core.messages.meeting import Meet
+from samestep.core.messages.shards import PieceDone
 from samestep.core.messages.workers import CarriedBytes, Crashing
 from samestep.core.reduce.combine import Bytes
 from samestep.protocol.leader.proofs import TRUST, Evidence, evidence_of
 from samestep.protocol.member.following.parcels import Item
 from samestep.protocol.member.worker_run import WorkerRun
 from samestep.protocol.tally import compare_passes
+
+Answered = Callable[[PieceDone, Bytes], None]
 
 
 class Phase(Enum):
@@ -105,6 +108,7 @@ class Worker:
         self.alone = False  # Whether its last pass was for such a step.
         self.meeting: Meet | None = None  # Set while it waits for the machine's other workers.
         self.writing = False  # Whether it is writing to the memory that those workers share.
+        self.errands: deque[Answered] = deque()  # One for each piece that it has yet to answer for.
         self.ask: Ask | None = None  # Set while it takes part in an evaluation.
         # The last step at which it evaluated outside the loop, and the view in which it began to.
         self.evaluates_since: tuple[int, int] | None = None
@@ -175,9 +179,11 @@ class Worker:
 
     def leave_loop(self) -> None:
         self._move(Event.LOOP_LEFT)
+        self.drop_errands()
 
     def exit(self) -> None:
         self.exited = True
+        self.drop_errands()
         if not self.finished:
             self.trust = Trust.NO_STATE
 
@@ -264,6 +270,15 @@ class Worker:
     def end_meeting(self, *, writing: bool) -> None:
         self.meeting, self.writing = None, writing
 
+    def begin_errand(self, answered: Answered) -> None:
+        self.errands.append(answered)
+
+    def end_errand(self, done: PieceDone, data: Bytes) -> None:
+        self.errands.popleft()(done, data)
+
+    def drop_errands(self) -> None:
+        self.errands.clear()
+
     def fail_pass(self) -> None:
         self.failed = True
 
@@ -324,6 +339,11 @@ class Worker:
         return self.step is not None and not self.finished and not self.exited
 
     @property
+    def takes_errands(self) -> bool:
+        """Whether its body has returned, and it waits for the commit."""
+        return bool(self.run and self.run.done) and not (self.left or self.exited)
+
+    @property
     def donating(self) -> bool:
         return self._owed_state is not None
 
@@ -368,7 +388,7 @@ class Worker:
             return True
         if self.phase is Phase.STARTING or self.donating or self._owes_carried or self.exited:
             return False
-        if self.delivering is not None:
+        if self.delivering is not None or self.errands:
             return False
         if self.left and not self.finished and not (self.run and self.run.assignment.last):
             return True

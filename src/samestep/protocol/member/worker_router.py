@@ -5,6 +5,7 @@ from samestep.core.messages.agents import Action
 from samestep.core.messages.evaluation import Evaluated, Wanted
 from samestep.core.messages.meeting import Meet
 from samestep.core.messages.metrics import RowsTaken
+from samestep.core.messages.shards import Declared, FromHolder, PieceDone
 from samestep.core.messages.workers import (
     Began,
     CarriedBytes,
@@ -88,6 +89,8 @@ class WorkerRouter:
                 context.assignments.claim(worker, message)
                 if context.attempt is not None:
                     context.attempt.deliver_if_awaited(worker)
+            case Declared() | PieceDone():
+                self._from_holder(worker, message, data)
             case Meet():
                 context.meetings.arrive(worker, message, data)
             case Began():
@@ -140,6 +143,17 @@ class WorkerRouter:
             attempt.from_body(worker, message, data)
         elif worker.late_run or self._context.follows:
             self._steps.advance()
+
+    def _from_holder(self, worker: Worker, message: FromHolder, data: Bytes) -> None:
+        try:
+            if isinstance(message, Declared):
+                self._context.pieces.declare(message.sharding)
+                self._steps.advance()
+            else:
+                worker.end_errand(message, data)
+        except MustHalt as halt:
+            self._heartbeats.fail(halt)
+        self._steps.advance_pieces()
 
     def exited(self, local_rank: int, how: str | None, *, killed: bool) -> None:
         worker = self._local_workers.all[local_rank]

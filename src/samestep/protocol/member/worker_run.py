@@ -100,5 +100,8 @@ class WorkerRun:
 
 
 def specs_of(contribution: Contribution) -> Collection[Spec]:
+    """The results that it is for. A piece's sum is none, since it goes only to its holders."""
+    if contribution.spec.piece is not None:
+        return ()
     listing = contribution.listing
     return packing.described(listing).specs if listing else (contribution.spec,)

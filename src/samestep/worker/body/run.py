@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from samestep.core.errors import UsageError
 from samestep.core.messages.agents import Findings
+from samestep.core.messages.shards import ToHolder
 from samestep.core.messages.workers import (
     Committed,
     Contribution,
@@ -33,6 +34,7 @@ from samestep.core.reduce.packing import SMALL_BYTES
 from samestep.core.reduce.spec import Name, Op, Spec, TensorKind, label
 from samestep.core.reduce.tree import Span
 from samestep.core.reduce.work import Work
+from samestep.core.shards.specs import GROUP as SHARDED
 from samestep.state.tensors import (
     aligned_empty,
     as_array,
@@ -145,7 +147,7 @@ class BodyRun:
         are the slots that contribute, numbered from 0 within the group.
         """
         with self._lock:
-            self._check_open()
+            self.check_open()
             self._threads.note_call()
             given = self._given[name]
             self._agreements += op == "agree" and not given
@@ -186,6 +188,25 @@ class BodyRun:
             if tensor == "cuda":
                 self.take_results()
 
+    def add_leaf(
+        self, spec: Spec, slot: int, values: NDArray[Any] | None, own: Bytes | None = None
+    ) -> None:
+        """Like `contribute`, for a `Sharded`. No values are zeros. It takes over `own` memory."""
+        with self._lock:
+            self.check_open()
+            self._threads.note_call()
+            parts = self._sum(spec).parts
+            assert isinstance(parts, Subtrees)
+            if values is not None and self.work is not None and not slot:
+                self.work.add(spec.name, values.view(np.uint8))
+            if values is None:
+                parts.skip(slot)
+            elif own is None:
+                parts.add(slot, values, None)
+            else:
+                parts.take(slot, own)
+            self._session.flush()
+
     def draft(self, slot: int, key: str, length: int) -> PartialSum | None:
         """Begins a slot's float32 vector for a sum over all slots, which `finish_draft` ends.
 
@@ -193,7 +214,7 @@ class BodyRun:
         the program has turned on flush-to-zero, which must not reach a sum.
         """
         with self._lock:
-            self._check_open()
+            self.check_open()
             flushes = not sys.float_info.min / 2
             hashed = self.work is not None and not slot
             if hashed or flushes or not SMALL_BYTES <= 4 * length <= MAX_BYTES:
@@ -206,13 +227,13 @@ class BodyRun:
 
     def finish_draft(self, draft: PartialSum) -> None:
         with self._lock:
-            self._check_open()
+            self.check_open()
             draft.finish()
             self._session.flush()
 
     def wait_for(self, name: Name) -> None:
         with self._lock:
-            self._check_open()
+            self.check_open()
             while self._more_results and name not in self._results:
                 self._receive()
             if name not in self._results and threads.others():
@@ -250,7 +271,7 @@ class BodyRun:
     def finish(self, findings: Findings, busy_s: float) -> None:
         """Says that the body has returned, and waits for the commit."""
         with self._lock:
-            self._check_open()
+            self.check_open()
             self.open = False
             self.end_packs()
             self._give_up(self._sums)
@@ -281,7 +302,7 @@ class BodyRun:
         self._awaited.append(name)
         try:
             while name not in self._results:
-                self._check_open()
+                self.check_open()
                 if self._listening:
                     self._news.wait()
                 else:
@@ -328,7 +349,7 @@ class BodyRun:
         with self._lock:
             if self.held.complete:
                 return  # Another thread has had the last answer meanwhile.
-            self._check_open()
+            self.check_open()
             if lingers := self.held.lingers and not settle:
                 self.end_packs()
                 self._give_up([*self._unmatched])
@@ -404,6 +425,10 @@ class BodyRun:
         if isinstance(message, Result) and data is not None:
             self._more_results = message.more
             self._unpack(message, data)
+        elif isinstance(message, ToHolder):
+            if self._session.serve_piece is None:
+                raise UsageError("only some ranks have a `Sharded`")
+            self._session.serve_piece(message, data)
         return message
 
     def _unpack(self, result: Result, data: Bytes) -> None:
@@ -417,10 +442,10 @@ class BodyRun:
         if crosses(spec.tensor, len(data)):
             self._crossing.fetch(spec, data)
         # A small key comes alone only if the ranks' packs differed.
-        if packing.is_small(spec.op, spec.leaf_bytes):
+        if packing.is_small(spec.op, spec.leaf_bytes) and spec.group != SHARDED:
             self._sorter.sort_from_next_step()
 
-    def _check_open(self) -> None:
+    def check_open(self) -> None:
         if self._abandoned:  # The program caught `Abandoned`, so raise it again.
             raise Abandoned
         if not self.open:

@@ -14,9 +14,11 @@ from samestep.core.reduce import arithmetic, tree
 from samestep.core.reduce._scale import scale
 from samestep.core.reduce.spec import Spec
 from samestep.core.reduce.tree import Span, Spans
+from samestep.core.shards.specs import zeros
 from samestep.transport.memory import Bytes, Pool
 
 _ADD_TWO = bytes([0, 1])
+_NOTHING: Bytes = np.empty(0, np.uint8)
 
 
 class _Node(NamedTuple):
@@ -65,6 +67,10 @@ class Subtrees:
         """Like `add`, for memory that the program never saw, and so may be overwritten."""
         self._add(_Node((leaf, leaf + 1), data.view(self._dtype), data, True))
 
+    def skip(self, leaf: int) -> None:
+        """The leaf is all zeros. A subtree of only such leaves is sent with no data."""
+        self._add(_Node((leaf, leaf + 1), _NOTHING, _NOTHING, False))
+
     def draft(self, leaf: int) -> PartialSum:
         """Takes the place of `add` in a sum of float32, and needs no memory for the leaf itself."""
         span, siblings = self._take_siblings((leaf, leaf + 1))
@@ -108,6 +114,13 @@ class Subtrees:
 
     def _added(self, left: _Node, right: _Node) -> _Node:
         dtype = arithmetic.partial_dtype(self._dtype)
+        size = max(left.values.size, right.values.size)
+        if not size:
+            return left._replace(span=(left.span[0], right.span[1]))
+        left, right = (
+            x if x.values.size else x._replace(values=zeros(size * dtype.itemsize).view(dtype))
+            for x in (left, right)
+        )
         reusable = (each for each in (left, right) if each.scratch and each.values.dtype == dtype)
         memory = next((each.memory for each in reusable), None)
         if memory is None:

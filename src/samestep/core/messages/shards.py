@@ -1,0 +1,83 @@
+"""How pieces of sharded state get to the workers that update them, and to new holders."""
+
+from enum import IntEnum
+
+from samestep.core.blocks import Block
+from samestep.core.entries import Machine, Record, Sharding
+
+
+class Declared(Record, frozen=True, tag=True):
+    """From a worker, as its loop begins: the program has a `Sharded`."""
+
+    sharding: Sharding
+
+
+class Build(Record, frozen=True, tag=True):
+    """Asks a worker for the piece's first state."""
+
+    piece: int
+
+
+class PieceSum(Record, frozen=True, tag=True):
+    """Comes with the sum for the `Update` that follows."""
+
+
+class Writing(IntEnum):
+    """Where an update puts the piece's new state."""
+
+    NOWHERE = 0  # The step is not committed yet, and only the new weights are wanted.
+    IN_PLACE = 1
+    COPY = 2  # The old state is still being read.
+
+
+class Update(Record, frozen=True, tag=True):
+    """Comes with the piece's state. The worker is to run the program's update on it."""
+
+    piece: int
+    writing: Writing
+
+
+class PieceDone(Record, frozen=True, tag=True):
+    """Answers `Build` or `Update`. It comes with the state if that is in new memory.
+
+    If the state was written nowhere, it comes with the new weights.
+    """
+
+    weights: int  # Their checksum.
+    state: Block | None
+
+
+class NewWeights(Record, frozen=True, tag=True):
+    """Comes with a piece's weights once the step is committed, after the worker's last `Update`."""
+
+    piece: int
+
+
+class HeldPieces(Record, frozen=True):
+    """What a vote says of sharded state, so that the copies are compared."""
+
+    sharding: Sharding
+    digests: dict[int, int]  # Of the pieces on entering the step, by their owner's place.
+    updates: bool | None  # Whether the body called `update`. None if no worker here ran it.
+
+
+class PieceRequest(Record, frozen=True, tag=True):
+    view: int
+    step: int
+    sender: Machine
+    piece: int
+
+
+class PiecePart(Record, frozen=True, tag=True):
+    """Comes with some bytes of a requested piece. With no block, the sender has lost it."""
+
+    view: int
+    step: int
+    piece: int
+    block: Block | None
+    offset: int
+
+
+ToHolder = Build | PieceSum | Update | NewWeights
+FromHolder = Declared | PieceDone
+OfMoves = PieceRequest | PiecePart

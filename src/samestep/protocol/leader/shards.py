@@ -1,0 +1,51 @@
+"""The leader's part in sharded state: whether every piece is still there, and where each goes."""
+
+from collections.abc import Mapping
+
+from msgspec.structs import replace
+
+from samestep.core.entries import Machine, Shards, Stock, View
+from samestep.core.messages.agents import Heartbeat
+from samestep.core.shards.placement import holders, place
+from samestep.protocol.history import History
+from samestep.protocol.layout import possible_holders
+
+
+def are_whole(history: History, step: int, heartbeats: Mapping[int, Heartbeat]) -> bool:
+    """Whether some machine has each piece of this step. Those of step 0 can be made again."""
+    if history.sharding is None or not step:
+        return True
+    return len(set().union(*_stock(step, heartbeats).values())) == len(history.sharding.lengths)
+
+
+def placed(
+    history: History, view: View, heard: Mapping[int, Heartbeat], near: Mapping[int, Heartbeat]
+) -> View:
+    """The view with its placement. At step 0 the agents work that out, from the program's cut."""
+    sharding, old = history.sharding, history.view
+    if sharding is None or old is None or not view.start:
+        return view
+    heartbeats = near if are_whole(history, view.start, near) else heard
+    cut, stock = (sharding.copies, sharding.lengths), _stock(view.start, heartbeats)
+    before = old.shards.placement if old.shards else place(possible_holders(old), *cut)
+    placement = place(possible_holders(view), *cut, (before, old.machines), stock)
+    moving = {
+        piece
+        for piece, places in enumerate(holders(placement))
+        if any(piece not in stock.get(view.machines[each], ()) for each in places)
+    }
+    sources = (Stock(machine, tuple(sorted(has & moving))) for machine, has in stock.items())
+    shards = Shards(sharding.tensors, placement, tuple(each for each in sources if each.pieces))
+    return replace(view, shards=shards)
+
+
+def should_move(history: History, view: View) -> bool:
+    """Whether a machine that could hold pieces has none, or the program wants other `copies`."""
+    if history.sharding is None or history.cursor <= view.ahead:
+        return False
+    has_changed = view.shards and view.shards.placement.copies != history.sharding.copies
+    return bool(has_changed) or len(possible_holders(view)) < len(view.machines)
+
+
+def _stock(step: int, heartbeats: Mapping[int, Heartbeat]) -> dict[Machine, set[int]]:
+    return {each.machine: set(each.pieces) for each in heartbeats.values() if each.step == step}

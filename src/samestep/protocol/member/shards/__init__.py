@@ -1,0 +1,1 @@
+"""An agent's part in sharded state: it keeps pieces, has workers update them, and moves them."""

@@ -1,0 +1,99 @@
+"""The pieces that a machine has. The agent keeps their memory, so they outlive any worker.
+
+All are of one step, and past step 0 they are the job's own in any view. A piece that a worker is
+writing does not count until the worker has answered, and is lost if it never does.
+"""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+from samestep.core.blocks import Block
+from samestep.core.entries import Placement, Sharding, View
+from samestep.core.errors import Exit
+from samestep.core.messages.shards import PieceDone
+from samestep.core.reduce.combine import Bytes
+from samestep.core.shards import placement
+from samestep.core.shards.specs import Specs
+from samestep.protocol.halt import MustHalt
+from samestep.protocol.layout import possible_holders
+from samestep.protocol.member.worker import Answered, Worker
+
+
+class Held(NamedTuple):
+    data: Bytes
+    block: Block
+
+
+class Pieces:
+    def __init__(self) -> None:
+        self.specs: Specs | None = None  # Once a worker has declared its `Sharded`.
+        self.placement: Placement | None = None
+        self.owners: dict[int, int] = {}  # By each piece that this machine is to hold, a place.
+        self.step = 0
+        self.held: dict[int, Held] = {}
+        self._writers: dict[int, Worker] = {}
+        self._seat: tuple[View, int | None] | None = None
+
+    @property
+    def stock(self) -> set[int]:
+        """Those that it has, or will have unless a worker dies."""
+        return {*self.held, *(piece for piece, worker in self._writers.items() if worker.errands)}
+
+    @property
+    def missing(self) -> list[int]:
+        return [] if self.is_complete else sorted(self.owners.keys() - self.stock)
+
+    @property
+    def is_complete(self) -> bool:
+        return self.held.keys() >= self.owners.keys()
+
+    def declare(self, sharding: Sharding) -> None:
+        """Raises `MustHalt` unless the job's state is cut in this way."""
+        if self.specs is None:
+            self.specs = Specs(sharding)
+            self._place()
+        elif self.specs.sharding != sharding:
+            raise MustHalt(Exit.USAGE, "the ranks disagree on the arguments of `Sharded`")
+
+    def begin_view(self, view: View, place: int | None) -> None:
+        """Raises `MustHalt` as `declare` does."""
+        if not view.start:  # They may have been made from another initial state.
+            self.held, self._writers = {}, {}
+        self._seat = view, place
+        self._place()
+
+    def move_to(self, step: int) -> None:
+        if step != self.step:
+            self.step, self.held, self._writers = step, {}, {}
+
+    def commit(self) -> None:
+        """The step is committed. The caller must at once `write` each piece that it changes."""
+        self.step, self._writers = self.step + 1, {}
+        self.held = {piece: self.held[piece] for piece in self.owners}
+
+    def write(self, piece: int, worker: Worker, check: Callable[[PieceDone], None]) -> Answered:
+        """Returns what takes the worker's answer. `check` raises if that is wrong."""
+        old, held, writers = self.held.pop(piece, None), self.held, self._writers
+        writers[piece] = worker
+
+        def written(done: PieceDone, data: Bytes) -> None:
+            del writers[piece]
+            check(done)
+            assert done.state is not None
+            held[piece] = Held(old.data if old and not data.size else data, done.state)
+
+        return written
+
+    def _place(self) -> None:
+        assert self._seat is not None
+        (view, place), sharding = self._seat, self.specs and self.specs.sharding
+        self.placement, self.owners = view.shards.placement if view.shards else None, {}
+        if sharding and not view.start:
+            machines = possible_holders(view)
+            self.placement = placement.place(machines, sharding.copies, sharding.lengths)
+        elif sharding and (view.shards is None or view.shards.tensors != sharding.tensors):
+            had = "one of other tensors, or with others `whole`" if view.shards else "none"
+            raise MustHalt(Exit.USAGE, f"the program has a `Sharded`, but the job began with {had}")
+        if self.placement is not None:
+            holders = enumerate(placement.holders(self.placement))
+            self.owners = {piece: places[0] for piece, places in holders if place in places}

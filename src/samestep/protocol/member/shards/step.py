@@ -1,0 +1,251 @@
+"""The sharded part of one attempt: from the pieces' sums to their norm and their new weights.
+
+Before the commit an update is only tried, on a copy, and its owner publishes the weights. So an
+abort costs only a retry. The machine votes when it has all new weights, and the state and sum of
+each piece that it holds. After the commit it needs no other machine to update those.
+"""
+
+from collections import Counter
+from collections.abc import Callable
+from functools import partial
+
+import numpy as np
+
+from samestep.core.entries import digest_of
+from samestep.core.errors import Exit
+from samestep.core.messages.agents import Action
+from samestep.core.messages.shards import (
+    Build,
+    HeldPieces,
+    NewWeights,
+    PieceDone,
+    PieceSum,
+    Update,
+    Writing,
+)
+from samestep.core.reduce import arithmetic
+from samestep.core.reduce.combine import Bytes
+from samestep.core.reduce.spec import Spec
+from samestep.core.reduce.tree import Span
+from samestep.core.shards import norm
+from samestep.core.shards.specs import (
+    EVERY_PIECE,
+    GROUP,
+    NORM,
+    NORM_CALL,
+    UPDATE_CALL,
+    WEIGHTS,
+    Specs,
+    zeros,
+)
+from samestep.protocol.halt import MustHalt
+from samestep.protocol.layout import MachineLayout
+from samestep.protocol.member.backlog import Backlog
+from samestep.protocol.member.exchange import Exchange
+from samestep.protocol.member.local_workers import LocalWorkers
+from samestep.protocol.member.shards.pieces import Pieces
+from samestep.protocol.member.worker import Answered, Worker
+from samestep.protocol.ports import MemberPort
+
+_ERRANDS = 2  # So that a worker finds its next piece waiting.
+_NOTHING: Bytes = np.empty(0, np.uint8)
+
+
+class ShardedStep:
+    """`on_result(spec, data, checksum)` gets `NORM` and `WEIGHTS`, if the program asks for them."""
+
+    def __init__(
+        self,
+        port: MemberPort,
+        local_workers: LocalWorkers,
+        pieces: Pieces,
+        layout: MachineLayout,
+        exchange: Exchange,
+        backlog: Backlog,
+        on_result: Callable[[Spec, Bytes, int], None],
+    ) -> None:
+        self.doubts = False  # Whether every holder tries the update, since an owner may be new.
+        self._port, self._local_workers, self._pieces = port, local_workers, pieces
+        self._layout, self._exchange, self._backlog = layout, exchange, backlog
+        self._on_result, self._step = on_result, pieces.step
+        self._sums: dict[int, Bytes] = {}
+        self._squares = np.zeros(0)
+        self._unsquared: set[int] = set()
+        self._awaited: set[Spec] = set()  # Of `NORM` and `WEIGHTS`.
+        self._updated: list[int] | None = None  # The pieces that the step changes.
+        self._weights: dict[int, tuple[Bytes, int]] = {}  # Each with its checksum.
+        self._untried: list[int] = []
+        self._tried: dict[int, int | None] = {}  # The weights' checksums, as they come.
+
+    def close(self) -> None:
+        """Answers that are still to come then change nothing."""
+        for held in self._sums, self._unsquared, self._weights, self._tried:
+            held.clear()
+        del self._on_result
+
+    def accepts(self, spec: Spec) -> bool:
+        """False for the pieces of another cut, and while this machine does not know its own."""
+        if (specs := self._pieces.specs) is None:
+            return spec.piece is None and spec.group != GROUP
+        return spec.piece is None or spec.group == specs.group
+
+    def contribute(self, spec: Spec, span: Span, data: Bytes) -> None:
+        """With no data, those slots have no gradient."""
+        widest = arithmetic.partial_dtype(spec.result_dtype).itemsize * spec.shape[0]
+        self._exchange.contribute(spec, span, data if data.size else zeros(widest))
+
+    def hear_call(self, spec: Spec, data: Bytes) -> None:
+        """Takes any ordinary result, and acts on those that the program's `Sharded` has made."""
+        if spec.name not in (NORM_CALL, UPDATE_CALL):
+            return
+        pieces, owners = self._specs.with_gradients(data), self._pieces.owners
+        held = [piece for piece in pieces if piece in owners]
+        owned = [piece for piece in held if owners[piece] == self._layout.place]
+        coming = [self._specs.sum(piece, self._layout.slots) for piece in held]
+        if spec.name == NORM_CALL:
+            self._awaited.add(NORM)
+            self._squares, self._unsquared = np.zeros(len(self._specs.sharding.lengths)), set(owned)
+            for piece in sorted(self._unsquared & self._sums.keys()):
+                self._square(piece)
+            if not owned:
+                self._backlog.add([self._give_squares])
+        else:
+            self._awaited.add(WEIGHTS)
+            self._updated = pieces
+            self._tried = dict.fromkeys(owned + held * self.doubts)
+            self._untried = list(self._tried)
+            coming += map(self._specs.weights, pieces)
+            self._review_weights()
+        self._backlog.add(partial(self._exchange.expect, each) for each in coming)
+
+    def reduced(self, spec: Spec, data: Bytes, checksum: int) -> None:
+        assert spec.piece is not None
+        if spec.piece == EVERY_PIECE:
+            result = np.array([norm.norm(data.view(np.float64))]).view(np.uint8)
+            self._awaited.discard(NORM)
+            self._on_result(NORM, result, arithmetic.checksum(result))
+        elif spec.copies:
+            self._weights[spec.piece] = data, checksum
+            self._review_weights()
+        else:
+            self._sums[spec.piece] = data
+            if spec.piece in self._unsquared:
+                self._square(spec.piece)
+
+    def advance(self) -> bool:
+        """Gives work to free workers, and returns whether it may vote. Raises `MustHalt`."""
+        pieces = self._pieces
+        if pieces.placement is None:
+            return True
+        voters = self._local_workers.voters
+        runs = [worker.run for worker in voters if worker.run]
+        if not self._step and all(run.assignment.action >= Action.CLOSE for run in runs):
+            return True  # The job ends before it needs any.
+        able = [x for x in [x for x in voters if x.trusted] or voters if x.takes_errands]
+        while free := [worker for worker in able if len(worker.errands) < _ERRANDS]:
+            if not self._deal(min(free, key=lambda worker: len(worker.errands))):
+                break
+        if self._awaited or None in self._tried.values() or not pieces.is_complete:
+            return False
+        for piece, checksum in self._tried.items():
+            self._compare(piece, self._weights[piece][1], checksum)
+        return all(piece in self._sums for piece in self._updated or () if piece in pieces.owners)
+
+    def for_vote(self) -> HeldPieces | None:
+        pieces, digests = self._pieces, dict[int, int]()
+        if pieces.specs is None:
+            return None
+        for piece, owner in pieces.owners.items() if pieces.is_complete else ():
+            digests[owner] = digest_of((digests.get(owner), pieces.held[piece].block))
+        updates = self._updated is not None if self._local_workers.voters else None
+        return HeldPieces(pieces.specs.sharding, digests, updates)
+
+    def commit(self) -> None:
+        """Has the workers update the pieces, and then take the new weights."""
+        pieces, loads = self._pieces, Counter[Worker]()
+        pieces.commit()
+        if not self._updated:
+            return
+        workers = [worker for worker in self._local_workers.voters if worker.takes_errands]
+        lengths = self._specs.sharding.lengths
+        for piece in sorted(pieces.owners.keys() & self._updated, key=lambda x: (-lengths[x], x)):
+            if not workers:
+                del pieces.held[piece]
+                continue
+            worker, state = min(workers, key=loads.__getitem__), pieces.held[piece].data
+            loads[worker] += lengths[piece]
+            check = partial(self._check_written, piece, self._weights[piece][1])
+            answered = pieces.write(piece, worker, check)
+            self._order(worker, Update(piece, Writing.IN_PLACE), state, answered)
+        for piece in self._updated:
+            for worker in workers:
+                data = self._weights[piece][0]
+                self._port.workers.send(worker.local_rank, NewWeights(piece), data)
+
+    @property
+    def _specs(self) -> Specs:
+        assert self._pieces.specs is not None
+        return self._pieces.specs
+
+    def _square(self, piece: int) -> None:
+        def squared(total: float) -> None:
+            if piece in self._unsquared:
+                self._unsquared.remove(piece)
+                self._squares[piece] = total
+                if not self._unsquared:
+                    self._give_squares()
+
+        values = self._sums[piece].view(self._specs.weights(piece).result_dtype)
+        self._port.compute(partial(norm.sum_of_squares, values), squared)
+
+    def _give_squares(self) -> None:
+        assert self._pieces.placement is not None
+        seats = self._pieces.placement.seats
+        spec = self._specs.squares(len(seats))
+        if self._layout.place in seats:
+            seat = seats.index(self._layout.place)
+            self._exchange.contribute(spec, (seat, seat + 1), self._squares.view(np.uint8))
+
+    def _review_weights(self) -> None:
+        if self._updated is not None and len(self._weights) == len(self._updated):
+            self._awaited.remove(WEIGHTS)
+            checksums = [self._weights[piece][1] for piece in self._updated]
+            self._on_result(WEIGHTS, _NOTHING, digest_of(checksums))
+
+    def _deal(self, worker: Worker) -> bool:
+        """Returns False if there is nothing for a worker to do now."""
+        pieces = self._pieces
+        piece = next((x for x in self._untried if x in self._sums and x in pieces.held), None)
+        if piece is not None:
+            self._untried.remove(piece)
+            order, state = Update(piece, Writing.NOWHERE), pieces.held[piece].data
+            self._order(worker, order, state, partial(self._publish, piece))
+        elif not self._step and (missing := pieces.missing):
+            worker.begin_errand(pieces.write(missing[0], worker, lambda _: None))
+            self._port.workers.send(worker.local_rank, Build(missing[0]))
+        else:
+            return False
+        return True
+
+    def _order(self, worker: Worker, order: Update, state: Bytes, answered: Answered) -> None:
+        worker.begin_errand(answered)
+        self._port.workers.send(worker.local_rank, PieceSum(), self._sums[order.piece])
+        self._port.workers.send(worker.local_rank, order, state)
+
+    def _publish(self, piece: int, done: PieceDone, weights: Bytes) -> None:
+        if piece in self._tried:
+            self._tried[piece] = done.weights
+            if self._pieces.owners[piece] == self._layout.place:
+                self._exchange.contribute(self._specs.weights(piece), (0, 1), weights)
+
+    def _check_written(self, piece: int, published: int, done: PieceDone) -> None:
+        self._compare(piece, published, done.weights)
+
+    def _compare(self, piece: int, published: int, found: int | None) -> None:
+        if found != published:
+            raise MustHalt(
+                Exit.NOT_REPRODUCIBLE,
+                f"step {self._step}: two runs of the update gave other weights for piece {piece} "
+                "of the sharded state. The functions given to `Sharded` and its `update` must "
+                "depend only on the piece and on `state`, and change only the piece.",
+            )

@@ -1,0 +1,58 @@
+"""One piece of sharded state as a safetensors file, which is its form in memory and on disk.
+
+A piece has a few *stretches*, each of one tensor. Array `key` of stretch `i` is named "i.key".
+"""
+
+import json
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from samestep.core.errors import UsageError
+from samestep.core.shards.cut import Segment, Tensor
+from samestep.state import safetensors_file
+
+_STRETCHES = "samestep.stretches"
+
+
+class Stretch(NamedTuple):
+    name: str
+    shape: list[int]  # The tensor's.
+    start: int
+    stop: int
+    arrays: dict[str, NDArray[Any]]
+
+
+def write(
+    made: Sequence[tuple[Tensor, Segment, Mapping[str, Any]]],
+    allocate: Callable[[int], NDArray[np.uint8]],
+) -> NDArray[np.uint8]:
+    """`made` has what the program's `first` returned for each stretch."""
+    arrays: dict[str, NDArray[Any]] = {}
+    for index, (tensor, _, values) in enumerate(made):
+        if not isinstance(values, Mapping) or not all(map(_is_storable, values.items())):
+            raise UsageError(
+                f"for {tensor.name!r}, the function given to `Sharded` must return a dict of "
+                f"NumPy arrays of numbers, by their names, and not {values!r:.200}"
+            )
+        arrays |= {f"{index}.{key}": np.asarray(value) for key, value in values.items()}
+    places = [(tensor.name, tensor.shape, each.start, each.stop) for tensor, each, _ in made]
+    return safetensors_file.write(arrays, {_STRETCHES: json.dumps(places)}, allocate)
+
+
+def read(buffer: NDArray[np.uint8]) -> list[Stretch]:
+    """The arrays are views of `buffer`."""
+    arrays, metadata = safetensors_file.read(buffer)
+    stretches = [Stretch._make((*place, {})) for place in json.loads(metadata[_STRETCHES])]
+    for name, array in arrays.items():
+        index, _, key = name.partition(".")
+        stretches[int(index)].arrays[key] = array
+    return stretches
+
+
+def _is_storable(item: tuple[Any, Any]) -> bool:
+    key, value = item
+    is_array = isinstance(value, np.ndarray | np.generic)
+    return isinstance(key, str) and is_array and value.dtype in safetensors_file.DTYPE_NAMES

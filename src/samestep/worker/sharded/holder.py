@@ -1,0 +1,155 @@
+"""Runs the program's functions on the pieces that the agent lends, once the body has returned.
+
+A piece's state is a safetensors file. See `state.piece_file`.
+"""
+
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from samestep.core.blocks import block_of
+from samestep.core.errors import UsageError
+from samestep.core.messages.shards import (
+    Build,
+    NewWeights,
+    PieceDone,
+    PieceSum,
+    ToHolder,
+    Update,
+    Writing,
+)
+from samestep.core.reduce.arithmetic import checksum
+from samestep.core.shards.cut import Segment
+from samestep.state import piece_file
+from samestep.state.tensors import aligned_empty
+from samestep.transport import memory
+from samestep.transport.memory import Bytes
+from samestep.worker.seeding import piece_seed, seed_generators
+from samestep.worker.session import Session
+from samestep.worker.sharded.weights import Weights
+
+
+@dataclass(slots=True)
+class Piece:
+    """A stretch of one tensor. Its arrays are flat, or have the tensor's shape if that is whole."""
+
+    name: str
+    start: int
+    """Where it begins in the flattened tensor."""
+    weights: NDArray[Any]
+    state: dict[str, NDArray[Any]] = field(default_factory=dict)
+    """What the program's `first` made for it, as the updates so far have left that."""
+    sum: NDArray[Any] = field(init=False, repr=False)
+    """In an update, a copy of the sum of the slots' gradients."""
+
+
+First = Callable[[Piece], Mapping[str, Any]]
+
+
+class StepUpdate(NamedTuple):
+    function: Callable[[Piece], object]
+    step: int
+    has_gradient: NDArray[np.uint8]  # For each tensor.
+
+
+class Holder:
+    def __init__(self, session: Session, weights: Weights, first: First, seed: int) -> None:
+        self.update: StepUpdate | None = None
+        self._session, self._weights, self._first, self._seed = session, weights, first, seed
+        self._sum: Bytes | None = None
+
+    def serve(self, order: ToHolder, data: Bytes | None) -> None:
+        if isinstance(order, Build):
+            self._build(order.piece)
+            return
+        if self.update is None:
+            raise UsageError("only some ranks called `update` of their `Sharded` in this step")
+        assert data is not None
+        match order:
+            case PieceSum():
+                self._sum = data
+            case Update():
+                self._update(self.update, order, data)
+            case NewWeights(piece):
+                self._weights.write(piece, data)
+
+    def _build(self, index: int) -> None:
+        seed_generators(piece_seed(self._seed, -1, index))
+        made = [
+            (self._weights.tensors[segment.tensor], segment, self._first(piece))
+            for segment, piece in self._pieces(index, self._read_weights(index, _private))
+        ]
+        state = piece_file.write(made, memory.allocate)
+        self._answer(PieceDone(0, block_of(state)), state)
+
+    def _update(self, update: StepUpdate, order: Update, lent: Bytes) -> None:
+        index, is_trial = order.piece, order.writing is Writing.NOWHERE
+        region = memory.region_of(lent) if order.writing is Writing.IN_PLACE else None
+        if region is not None:
+            state = region.lend(len(lent))
+        else:
+            state = _copy(lent, _private if is_trial else memory.allocate)
+        assert self._sum is not None
+        sums, self._sum = _copy(self._sum, _private).view(self._weights.dtypes[index]), None
+        weights = self._read_weights(index, self._session.pool.allocate if is_trial else _private)
+        seed_generators(piece_seed(self._seed, update.step, index))
+        stretches = zip(self._pieces(index, weights), piece_file.read(state), strict=True)
+        for (segment, piece), stretch in stretches:
+            if update.has_gradient[segment.tensor]:
+                piece.sum = sums[segment.in_piece].reshape(piece.weights.shape)
+                _run(update.function, piece, stretch.arrays)
+        if is_trial:
+            self._answer(PieceDone(checksum(weights), None), weights)
+        else:
+            self._answer(PieceDone(checksum(weights), block_of(state)), None if region else state)
+
+    def _read_weights(self, index: int, allocate: Callable[[int], Bytes]) -> Bytes:
+        dtype = self._weights.dtypes[index]
+        weights = allocate(self._weights.lengths[index] * dtype.itemsize)
+        self._weights.read(index, weights.view(dtype))
+        return weights
+
+    def _pieces(self, index: int, weights: Bytes) -> Iterator[tuple[Segment, Piece]]:
+        for segment in self._weights.pieces[index]:
+            tensor = self._weights.tensors[segment.tensor]
+            values = weights.view(self._weights.dtypes[index])[segment.in_piece]
+            shaped = values.reshape(tensor.shape) if tensor.whole else values
+            yield segment, Piece(tensor.name, segment.start, shaped)
+
+    def _answer(self, done: PieceDone, data: Bytes | None) -> None:
+        self._session.queue(done, data)
+        self._session.flush()
+
+
+def _run(function: Callable[[Piece], object], piece: Piece, state: dict[str, NDArray[Any]]) -> None:
+    """The function may put new arrays in the place of the piece's, which then take their values."""
+    name, weights, piece.state = piece.name, piece.weights, dict(state)
+    if function(piece) is not None:
+        raise UsageError("an update changes piece.weights and piece.state, and returns nothing")
+    if piece.state.keys() != state.keys():
+        raise UsageError(f"the update of {name!r} changed the keys of piece.state")
+    pairs = {f"state[{key!r}]": (old, piece.state[key]) for key, old in state.items()}
+    for label, (old, value) in (pairs | {"weights": (weights, piece.weights)}).items():
+        new = np.asarray(value)
+        if (new.dtype, new.shape) != (old.dtype, old.shape):
+            raise UsageError(
+                f"the update of {name!r} made piece.{label} {new.dtype}{list(new.shape)}, but it "
+                f"must stay {old.dtype}{list(old.shape)}"
+            )
+        pairs[label] = old, old if value is old else new.copy()  # It may be another of the old.
+    for old, new in pairs.values():
+        if new is not old:
+            old[...] = new
+
+
+def _private(size: int) -> Bytes:
+    return aligned_empty((size,), np.dtype(np.uint8))
+
+
+def _copy(data: Bytes, allocate: Callable[[int], Bytes]) -> Bytes:
+    copy = allocate(len(data))
+    copy[:] = data
+    return copy

@@ -1,0 +1,103 @@
+"""The program's weights, as the pieces see them. Each is looked up by name whenever it is used."""
+
+from bisect import bisect_right
+from collections.abc import Collection, Iterator
+from itertools import accumulate, pairwise
+from typing import Any
+
+import numpy as np
+from numpy.lib.array_utils import byte_bounds
+from numpy.typing import NDArray
+
+from samestep.core.entries import Sharding, digest_of
+from samestep.core.errors import UsageError
+from samestep.core.reduce import arithmetic
+from samestep.core.shards.cut import Segment, Tensor, cut, length
+from samestep.core.shards.specs import Specs
+from samestep.device.arrays import on_device
+from samestep.state.tree import Flattener
+from samestep.transport.memory import Bytes
+from samestep.worker.sharded import pages
+
+_FLOATS = ("float64", "float32", "float16", "bfloat16")
+
+
+class Weights:
+    def __init__(
+        self, arrays: dict[str, NDArray[Any]], whole: Collection[str], copies: int
+    ) -> None:
+        if not isinstance(arrays, dict) or not all(isinstance(name, str) for name in arrays):
+            raise UsageError("Sharded takes the weights as a dict of NumPy arrays, by their names")
+        if isinstance(whole, str) or not all(name in arrays for name in whole):
+            raise UsageError(f"`whole` must be a list of the weights' names, not {whole!r:.200}")
+        self._arrays = arrays
+        self.tensors = [_describe(name, array, name in whole) for name, array in arrays.items()]
+        for tensor in self.tensors:
+            pages.adopt(arrays, tensor.name)
+        self.indexes = {name: index for index, name in enumerate(arrays)}
+        self.pieces = cut(self.tensors)
+        if not self.pieces:
+            raise UsageError("Sharded was given no weights")
+        self.dtypes = [arithmetic.DTYPES[self.tensors[x[0].tensor].dtype] for x in self.pieces]
+        self.lengths = tuple(map(length, self.pieces))
+        codes = bytes(arithmetic.DTYPE_CODES[dtype] for dtype in self.dtypes)
+        self.specs = Specs(Sharding(digest_of(self.tensors), self.lengths, codes, copies))
+        self._segments: list[list[tuple[int, Segment]]] = [[] for _ in self.tensors]
+        for segment, piece in sorted((x, at) for at, each in enumerate(self.pieces) for x in each):
+            self._segments[segment.tensor].append((piece, segment))
+
+    def window(self, tensor: int, start: int, stop: int) -> Iterator[tuple[int, Segment]]:
+        """The pieces in which these elements of a tensor lie, and where."""
+        segments = self._segments[tensor]
+        for piece, each in segments[bisect_right(segments, start, key=lambda x: x[1].stop) :]:
+            first, end = max(start, each.start), min(stop, each.stop)
+            if first >= end:
+                return
+            yield piece, Segment(tensor, first, end, each.offset + first - each.start)
+
+    def read(self, piece: int, out: NDArray[Any]) -> None:
+        for each in self.pieces[piece]:
+            out[each.in_piece] = self._flat(each.tensor)[each.start : each.stop]
+
+    def write(self, piece: int, data: Bytes) -> None:
+        size = self.dtypes[piece].itemsize
+        for each in self.pieces[piece]:
+            span = range(each.in_piece.start * size, each.in_piece.stop * size)
+            pages.fill(self._flat(each.tensor).view(np.uint8), each.start * size, data, span)
+
+    def require_saved(self, state: dict[Any, Any]) -> None:
+        """Raises `UsageError` unless each has memory of its own, which a restore fills."""
+        flattener = Flattener()
+        flattener.flatten(state, "")
+        arrays = (x for x in flattener.arrays.values() if x.flags.forc and not on_device(x))
+        saved = sorted(map(byte_bounds, arrays))
+        reach = [0, *accumulate((end for _, end in saved), max)]
+        named = ((index, each.name) for index, each in enumerate(self.tensors) if each.size)
+        bounds = sorted((*byte_bounds(self._flat(index)), name) for index, name in named)
+        for start, end, name in bounds:
+            if reach[bisect_right(saved, start, key=lambda each: each[0])] < end:
+                raise UsageError(f"the weights {name!r} of `Sharded` must be in `state` too")
+        for (_, end, name), (start, _, other) in pairwise(bounds):
+            if start < end:
+                raise UsageError(
+                    f"the weights {name!r} and {other!r} share memory. Give tied weights to "
+                    "`Sharded` once, and contribute the sum of their gradients"
+                )
+
+    def _flat(self, index: int) -> NDArray[Any]:
+        tensor = self.tensors[index]
+        array = self._arrays[tensor.name]
+        if _describe(tensor.name, array, tensor.whole) != tensor:
+            raise UsageError(f"the weights {tensor.name!r} of `Sharded` changed shape or dtype")
+        return array.reshape(-1)
+
+
+def _describe(name: str, array: NDArray[Any], whole: bool) -> Tensor:
+    is_usable = isinstance(array, np.ndarray) and array.flags.c_contiguous and array.flags.writeable
+    for dtype in _FLOATS if is_usable else ():
+        if array.dtype == arithmetic.DTYPES[dtype]:
+            return Tensor(name, dtype, array.shape, whole)
+    raise UsageError(
+        f"the weights {name!r} of `Sharded` must be a writable NumPy array in C order, of one of "
+        f"{', '.join(_FLOATS)}"
+    )

@@ -1,0 +1,124 @@
+"""What a program may do with a `Sharded`, and how it hears of its mistakes."""
+
+import numpy as np
+import pytest
+
+import samestep
+from samestep.core.errors import Exit
+
+PROGRAM = """
+import os, time
+import numpy as np
+import samestep
+
+rank, options = int(os.environ["RANK"]), dict(copies=2)
+weights = dict(w=np.zeros((300, 1000), np.float32), b=np.zeros(3, np.float32))
+first = lambda piece: dict(m=np.zeros_like(piece.weights))
+state = dict(weights=weights)
+{before}
+state["moments"] = moments = samestep.Sharded(weights, first, **options)
+{declared}
+
+def update(piece):
+    piece.state["m"] += piece.sum
+    piece.weights += piece.state["m"]
+    {update}
+
+def body(step):
+    for part in step.parts:
+        moments.contribute(part, "w", np.ones((300, 1000), np.float32))
+        {part}
+    {body}
+    moments.update(step, update)
+
+data = samestep.Manifest.from_counts([12])
+with samestep.join(data, seed=1, global_batch=2, slots=2, state=state) as job:
+    {joined}
+    for step, _ in job.steps(body):
+        {loop}
+        pass
+print("RESULT", weights["w"].min(), weights["w"].max())
+"""
+PLACES = dict.fromkeys(("before", "declared", "update", "part", "body", "joined", "loop"), "")
+RIGHT = "RESULT 42.0 42.0"
+
+
+def run(shell, *options, code=0, machines=2, **lines):
+    (shell.folder / "train.py").write_text(PROGRAM.format(**PLACES | lines))
+    layout = "--coordinators", 1, "--machines", machines
+    return shell.run("run", "--dir", "run", *layout, *options, "train.py", code=code)
+
+
+ONES = "np.ones(3, np.float32)"
+MISTAKES = {
+    "must be in `state` too": {"before": "state = {}"},
+    "or give it to `job.shard`": {"declared": "del state['moments']"},
+    "a job has one `Sharded`": {"before": "state['other'] = samestep.Sharded(weights, first)"},
+    "'tied' and 'w' share memory": {"before": "weights['tied'] = weights['w']"},
+    "disagree on the arguments": {"before": "options['copies'] = rank + 1"},
+    "elements of 'w' twice": {"part": f"moments.contribute(part, 'w', {ONES}, start=70)"},
+    "does not fit the weights 'b'": {"part": "moments.contribute(part, 'b', np.ones(3))"},
+    "after `finish`": {"part": f"moments.finish(part); moments.contribute(part, 'b', {ONES})"},
+    "must stay float32": {"update": "piece.weights = piece.weights * np.float64(2)"},
+    "returns nothing": {"update": "return piece.weights + 1"},
+    "two runs of the update gave other weights": {"update": "piece.weights += rank"},
+    "copies of the sharded state differ": {
+        "before": "first = lambda piece: dict(m=np.zeros_like(piece.weights), r=np.array(rank))"
+    },
+    "call of update' came from rank 0": {"body": "if rank: return"},
+}
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("words", MISTAKES)
+def test_a_mistake_is_named_before_the_first_commit(shell, words):
+    codes = {"two": Exit.NOT_REPRODUCIBLE, "cop": Exit.NOT_REPRODUCIBLE, "cal": Exit.MISMATCH}
+    assert words in run(shell, code=codes.get(words[:3], Exit.USAGE), **MISTAKES[words]).err
+    assert shell.run("status", "--dir", "run", "--json").json["step"] == 0
+
+
+@pytest.mark.parametrize(
+    "weights",
+    [{}, [np.zeros(2)], {"w": np.zeros(2, int)}, {"w": np.zeros((2, 3)).T}, {"w": [0.0]}],
+)
+def test_weights_that_cannot_be_cut_are_refused(weights):
+    with pytest.raises(samestep.UsageError, match="weights"):
+        samestep.Sharded(weights, dict)
+
+
+def test_it_may_be_made_after_join_and_beside_other_references(shell):
+    lines = {"before": "w = weights['w']", "declared": "del state['moments']"}
+    lines["joined"] = "job.shard(moments := samestep.Sharded(weights, first))"
+    assert run(shell, loop="assert w is weights['w']", **lines).out.count(RIGHT) == 2
+
+
+@pytest.mark.slow
+def test_an_update_may_draw_random_numbers(shell):
+    done = run(shell, update="piece.weights += np.float32(np.random.random() * 1e-3)")
+    assert len({line.partition("RESULT")[2] for line in done.out.splitlines()} - {""}) == 1
+
+
+FORK = """
+def child_keeps_its_weights():
+    if not os.fork():
+        while not os.path.exists("ended"):
+            time.sleep(0.01)
+        os._exit(int(weights["w"].max() != 2))
+"""
+MAPPED = """
+def files():
+    start = weights["w"].ctypes.data
+    rows = (line.split() for line in open("/proc/self/maps"))
+    return [x[4] for x in rows if 0 <= int(x[0].split("-")[0], 16) - start < 1_000_000]
+"""
+
+
+def test_a_machine_holds_the_weights_once_and_no_write_or_fork_sees_that(shell):
+    loop = """if step.number == 0: child_keeps_its_weights()
+        if step.number == 1: print("FILES", *files()); weights["w"] += 1
+        if step.number == 3: weights["w"] -= 1
+        if step.number == 5: open("ended", "w").close(); assert os.wait()[1] == 0"""
+    done = run(shell, "--workers", 2, machines=1, before=FORK + MAPPED, loop=loop)
+    assert done.out.count(RIGHT) == 2
+    first, second = (x.split("FILES")[1].split() for x in done.out.splitlines() if "FILES" in x)
+    assert first == second and len(first) > 10 and "0" not in first

@@ -1,0 +1,236 @@
+"""A job with sharded state, and the checks that no piece is lost, or updated twice or not at all.
+
+A piece's state is a digest of its first state and of every sum that it has been updated with.
+"""
+
+from functools import cache
+from unittest.mock import patch
+
+import numpy as np
+
+from samestep.core.blocks import block_of
+from samestep.core.entries import Commit, Sharding, StateSource, View
+from samestep.core.messages.agents import Action
+from samestep.core.messages.shards import (
+    Build,
+    Declared,
+    NewWeights,
+    PieceDone,
+    PieceSum,
+    Update,
+    Writing,
+)
+from samestep.core.messages.workers import Admit, Committed, Contribution
+from samestep.core.reduce.arithmetic import DTYPE_CODES, checksum
+from samestep.core.reduce.spec import Spec
+from samestep.core.shards.specs import GROUP, NORM, NORM_CALL, UPDATE_CALL, Specs
+from samestep.protocol.member.shards import moves
+
+from . import job as jobs
+from .referee import Referee
+from .roles import Agent
+from .worker import Worker
+from .world import require
+
+LENGTHS = 200, 200, 3, 640, 200
+SPECS = Specs(Sharding(1, LENGTHS, bytes([DTYPE_CODES[np.dtype("f4")]] * len(LENGTHS)), 3))
+
+
+@cache
+def gradient(step, slot, piece):
+    """None where the slot leaves the piece out."""
+    draws = np.random.default_rng([step, slot, piece])
+    if (step + piece) % 4 == 3 or draws.random() < 0.3:
+        return None
+    return np.float32(draws.normal(size=LENGTHS[piece]) * 10 ** draws.uniform(-3, 0))
+
+
+@cache
+def total(step, slots, piece):
+    values = [gradient(step, slot, piece) for slot in range(slots)]
+    if all(each is None for each in values):
+        return None
+    values = [np.zeros(LENGTHS[piece], "f4") if each is None else each for each in values]
+    while len(values) > 1:
+        pairs = [values[at : at + 2] for at in range(0, len(values), 2)]
+        values = [pair[0] + pair[1] if pair[1:] else pair[0] for pair in pairs]
+    return values[0]
+
+
+def calls(step):
+    return [NORM_CALL] * (step % 3 != 1) + [UPDATE_CALL] * (step % 5 != 3)
+
+
+def changed(step, slots):
+    pieces = range(len(LENGTHS)) if UPDATE_CALL in calls(step) else ()
+    return [piece for piece in pieces if total(step, slots, piece) is not None]
+
+
+def mixed(*arrays):
+    digest = checksum(b"".join(each.tobytes() for each in arrays))
+    return np.full(100, digest, np.uint64).view(np.uint8)
+
+
+def weights_of(piece, state):
+    return np.resize(state, 4 * LENGTHS[piece])
+
+
+class ShardedWorker(Worker):
+    def _for_pieces(self, message, data):
+        referee = self.job.referee
+        match message:
+            case Admit():
+                self._say(Declared(self.job.specs.sharding))
+                self._new = []
+            case Build(piece):
+                require(self.step == 0, f"{self.address} built piece {piece} anew")
+                state = mixed(self.state, np.array(piece))
+                self._work(0.001, self._say, PieceDone(0, block_of(state)), state)
+            case PieceSum():
+                self._sum = data
+            case Update(piece, writing):
+                self._update(piece, writing, data)
+            case NewWeights(piece):
+                state = referee.piece_at(self.step + 1, piece)
+                is_right = state is None or np.array_equal(data, weights_of(piece, state))
+                require(is_right, f"{self.address} got wrong weights for piece {piece}")
+                self._new.append(piece)
+            case Committed():
+                task = self.go.assignment
+                wanted = changed(self.step, task.slots) if task.action is Action.RUN else []
+                require(sorted(self._new) == wanted, f"{self.address} missed new weights")
+                self._new = []
+
+    def _update(self, piece, writing, state):
+        def end():
+            if writing is Writing.NOWHERE:
+                self._say(PieceDone(checksum(weights), None), weights)
+            elif writing is Writing.COPY:
+                self._say(PieceDone(checksum(weights), block_of(new)), new)
+            else:
+                state[:] = new
+                self._say(PieceDone(checksum(weights), block_of(new)))
+
+        step, referee = self.step, self.job.referee
+        require(self.go and not self._body, f"{self.address} got a piece in mid-step")
+        is_sum = np.array_equal(self._sum.view("f4"), total(step, self.go.assignment.slots, piece))
+        require(is_sum, f"step {step}: piece {piece} got a wrong sum")
+        referee.require_piece(step, piece, state, self.address)
+        new = mixed(state, self._sum)
+        weights = weights_of(piece, new)
+        self.world.events[f"update written {writing.name}"] += 1
+        if writing is not Writing.NOWHERE:
+            require(step < referee.history.cursor, f"piece {piece} changed before the commit")
+        if writing is Writing.IN_PLACE:
+            state[:400] = new[:400]
+        self._work(self.world.duration(0.02), end)
+
+    def _after_parts(self, task, held):
+        step, specs, run = self.step, self.job.specs, self.go.run
+
+        def give(piece):
+            for slot in held:
+                values, spec = gradient(step, slot, piece), specs.sum(piece, task.slots)
+                values = np.empty(0, np.uint8) if values is None else values
+                self._say(Contribution(run, spec, (slot, slot + 1)), values)
+
+        pieces = range(len(LENGTHS))
+        flags = {
+            x: np.uint8([gradient(step, x, each) is not None for each in pieces]) for x in held
+        }
+        given = {piece for piece in pieces if any(each[piece] for each in flags.values())}
+        for piece in sorted(given):
+            give(piece)
+        for name in calls(step):
+            spec = Spec(*name, "max", "uint8", (len(pieces),), False, (), 0, task.slots)
+            for slot in held:
+                self._say(Contribution(run, spec, (slot, slot + 1)), flags[slot])
+            yield from self._wait(name[1], group=GROUP)
+            for piece in sorted({*specs.with_gradients(self._results[name[1]])} - given):
+                give(piece)
+                given.add(piece)
+            if name == NORM_CALL:
+                yield from self._wait(NORM.key, group=GROUP)
+                sums = [x for piece in pieces if (x := total(step, task.slots, piece)) is not None]
+                norm = np.linalg.norm(np.concatenate([[0.0], *sums]))
+                require(np.isclose(self._results[NORM.key][0], norm, 1e-12, 0), "a wrong norm")
+
+
+class ShardedAgent(Agent):
+    def start(self, local_rank, rank, world_size):
+        self.local_workers[local_rank] = ShardedWorker(self, local_rank)
+
+    def _note_vote(self):
+        context, referee = self.member.context, self.job.referee
+        if context.attempt and context.attempt.vote and context.step:
+            held = context.pieces.held
+            referee.holdings[context.view.number, context.step, self.machine] = set(held)
+            for piece, each in held.items():
+                referee.require_piece(context.step, piece, each.data, self.address)
+        super()._note_vote()
+
+
+class ShardedReferee(Referee):
+    def __init__(self, job):
+        super().__init__(job)
+        self.holdings, self._pieces = {}, {}
+
+    def piece_at(self, step, piece):
+        """Its true state. None before the first commit, and if the program may have gone wrong."""
+        if not (self._states and self._sound):
+            return None
+        if not step:
+            return mixed(self._states[0], np.array(piece))
+        if (step, piece) not in self._pieces:
+            state, slots = self.piece_at(step - 1, piece), self._commits[step - 1].slots
+            if piece in changed(step - 1, slots):
+                state = mixed(state, total(step - 1, slots, piece))
+            self._pieces[step, piece] = state
+        return self._pieces[step, piece]
+
+    def require_piece(self, step, piece, state, who):
+        true = self.piece_at(step, piece) if step else None  # A fresh state is still on trial.
+        is_right = true is None or np.array_equal(state, true)
+        require(is_right, f"{who} has piece {piece} of step {step} torn, stale or updated twice")
+
+    def reported(self, index, entry):
+        view, events = self.history.view, self._world.events
+        if isinstance(entry, Commit) and entry.step:
+            held = [self.holdings[view.number, entry.step, each] for each in view.machines]
+            least = min(self._job.copies, len(view.machines) - (view.survivor is not None))
+            for piece in range(len(LENGTHS)):
+                copies = sum(piece in each for each in held)
+                require(copies >= max(least, 1), f"piece {piece} has only {copies} copies")
+        if isinstance(entry, View):
+            events["pieces moved"] += bool(entry.piece_sources)
+            events["pieces from a leaver"] += any(
+                each.id in entry.dismissed for each in entry.piece_sources
+            )
+            events["pieces restored"] += bool(entry.shards and entry.source is not StateSource.LIVE)
+        super().reported(index, entry)
+
+
+class ShardedJob(jobs.Job):
+    AGENT, REFEREE = ShardedAgent, ShardedReferee
+
+    def __init__(self, world, *, copies=None, **options):
+        self.copies = copies or world.random.choice([1, 2, 2, 3])
+        self.specs = Specs(Sharding(1, LENGTHS, SPECS.sharding.dtypes, self.copies))
+        super().__init__(world, **options | {"stateless": False})
+
+
+class ShardFaults(jobs.JobFaults):
+    TRIGGERS = (
+        *("Build", "Update", "PieceDone", "NewWeights", "PieceRequest", "PiecePart"),
+        *("Vote", "Directive", "Committed", "Stored"),
+    )
+
+    def __init__(self, job, budget):
+        super().__init__(job, budget)
+        self.kinds += ["kill_worker", self.random.choice(["crash", "resize"])]
+        self.triggers = {name: chance / 3 for name, chance in self.triggers.items()}
+
+
+def simulate(world):
+    with patch.object(moves, "PART_BYTES", world.random.choice([256, 65536])):
+        jobs.simulate(world, faults=ShardFaults, job_class=ShardedJob)

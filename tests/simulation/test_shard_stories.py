@@ -1,0 +1,109 @@
+"""Sharded state needs no replay as long as each piece has one holder left."""
+
+import pytest
+
+from samestep.core.entries import Policy, StateSource
+from samestep.core.errors import Exit
+from samestep.protocol.member.shards.pieces import Pieces
+from samestep.protocol.member.shards.step import ShardedStep
+
+from .planted import plant
+from .shards import LENGTHS, ShardedJob
+from .world import Violation, World
+
+MOMENTS = "Contribution", "Update", "PieceDone", "Vote", "NewWeights", "Committed"
+
+
+def begin(seed, machines, at=2, **options):
+    policy = Policy(machines, deadline_s=3, machine_timeout_s=1, min_machines=1)
+    sizes = {"workers": [2] * machines, "steps": 9, "slots": 7}
+    job = ShardedJob(World(seed), coordinators=1, policy=policy, **sizes, **options)
+    assert job.world.run(20, lambda: job.referee.history.cursor == at)
+    return job
+
+
+def at_next(job, kind, strike):
+    """`strike` gets the agents at both ends of the next such message."""
+
+    def on_send(sender, recipient, message):
+        if type(message).__name__ == kind:
+            job.world.on_send = lambda *_: None
+            ends = [job.world.processes[each.partition("/")[0]] for each in (sender, recipient)]
+            job.world.after(0.0001, strike, *ends)
+
+    job.world.on_send = on_send
+
+
+def replays(job):
+    assert job.world.run(120, job.ended) and job.referee.ending.code is Exit.FINISHED
+    views = list(job.referee.history.recent_views)[1:]
+    assert views, "no fault happened"
+    return any(view.source is not StateSource.LIVE for view in views)
+
+
+def test_no_machine_has_all_the_pieces():
+    job = begin(0, 4, copies=2)
+    stocks = [agent.member.context.pieces.stock for agent in job.agents()]
+    assert sum(map(len, stocks)) == 2 * len(LENGTHS) and max(map(len, stocks)) < len(LENGTHS)
+
+
+@pytest.mark.parametrize("moment", MOMENTS)
+@pytest.mark.parametrize("copies", [1, 2])
+def test_a_lost_machine_costs_a_replay_only_if_it_had_the_last_copy(moment, copies):
+    job = begin(1, 4, copies=copies)
+    at_next(job, moment, lambda agent, _: agent.die())
+    assert replays(job) == (copies == 1)
+
+
+@pytest.mark.parametrize("moment", MOMENTS)
+def test_a_machine_that_loses_all_its_workers_costs_none(moment):
+    job = begin(2, 3, copies=2)
+    at_next(job, moment, lambda agent, _: [each.crash() for each in agent.local_workers.values()])
+    assert not replays(job)
+
+
+@pytest.mark.parametrize("end", [0, 1])
+def test_either_end_of_a_move_may_be_lost(end):
+    job = begin(3, 6, copies=3)
+    job.agents()[0].die()
+    at_next(job, "PiecePart", lambda *ends: ends[end].die())
+    assert job.world.run(20, lambda: len(job.agents()) == 4)
+    assert not replays(job)
+
+
+def test_a_job_shrinks_to_one_machine_with_no_replay():
+    job = begin(4, 5, copies=1)
+    job.ledger.leaders()[0].leader.request_resize(1)
+    assert not replays(job)
+    assert job.world.events["pieces from a leaver"]
+
+
+def lose_a_machine_in_a_step_with_no_update(seed):
+    job = begin(seed, 4, at=3, copies=2)
+    job.agents()[0].die()
+    replays(job)
+
+
+def begin_again_with_another_first_state(seed):
+    job = begin(seed, 2, at=0, copies=2)
+    job.unseeded = True
+    workers = (each for agent in job.agents() for each in agent.local_workers.values())
+    at_next(job, "PieceDone", lambda *_: [each.crash() for each in workers])
+    replays(job)
+
+
+@pytest.mark.parametrize(
+    ("story", "bug"),
+    [
+        (
+            lose_a_machine_in_a_step_with_no_update,
+            (ShardedStep.advance, " or not pieces.is_complete", ""),
+        ),
+        (begin_again_with_another_first_state, (Pieces.begin_view, "not view.start", "False")),
+    ],
+)
+def test_a_rare_story_passes_and_catches_its_planted_bug(story, bug):
+    with plant(*bug), pytest.raises(Violation, match="piece"):
+        for seed in range(30):
+            story(seed)
+    story(seed)
