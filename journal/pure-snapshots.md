@@ -34,7 +34,7 @@ the header's end are the same everywhere.
 
 | Key | Holds | In a checkpoint's file |
 | --- | --- | --- |
-| `samestep.modes` | Train and eval modes, layers' settings, and the attributes of new layers and objects that no `state_dict` lists. A step function may set those to suit its records | Every writer puts in those of the highest rank |
+| `samestep.modes` | Train and eval modes, layers' settings, and the attributes of new layers and objects that no `state_dict` lists. A step function may set those to suit its records. Also which arrays share memory | Every writer puts in those of the highest rank |
 | `samestep.links` | The donor's links | It is left out |
 
 So all writers save the same file, and the leader stops the job if their digests differ. Before that can
@@ -49,6 +49,7 @@ They do so at each checkpoint, in a view's first steps, and at steps 1, 2, 4, 8 
 | No links, with moved variables left to the carried data | Built. A resume was right. But with `state["v"] = v = v + 1`, the kill of one worker of three ended the job with exit 4, since a live copy has no carried data |
 | Find links by the search for carried data | Not built. The search knows a tensor by its address, which a later tensor can reuse, and it changes what later searches save |
 | Make a replaced layer only from plain or equal attributes | Built. It refused a `deepcopy` of a model that holds a hook's handle. Now such attributes are copied from the first layer, with the new parts in place of the old |
+| Require all ranks to agree on which arrays share memory | Built, and a wrong guess. A state that collects rows of a constant has one row twice on a survivor, and a copy beside it on a restored worker. A sound job exited 4 after a kill. So only arrays that lie where one did at `join` are stored once for all their names |
 | Put modes under the digests, and require all ranks to agree | Not built. A rank with no records never runs the `train()` in the step function |
 | Compare the header at every check of the state | It costs 42 ms where the state's digests cost 18 |
 | Convert old checkpoints by a command | Not built. What they omit can only be found in the running program. `state/older.py` translates them in a restore, and has the last count of references, since 0.4.0 omitted the arrays that had none |
@@ -66,7 +67,7 @@ A transformer of 12 narrow layers with AdamW. Milliseconds of CPU time, as the m
 | A snapshot | 91, 94, 85 | 92, 85, 86 |
 | The end of a pass | 1.9, 1.8, 1.6 | 1.9, 1.7, 2.0 |
 | The header's digests, on every rank | | 44, 42, 42 |
-| A rank's modes for a checkpoint | | 21, 17, 18 |
+| A rank's modes for a checkpoint, before they included shared memory | | 21, 17, 18 |
 | The header, in bytes | 102,904 | 108,152 |
 
 The ledger's `Start` has 4,730 more bytes for that model, by which a resume names what it overrides. Heartbeats

@@ -8,6 +8,8 @@ import numpy as np
 import pytest
 
 from samestep.core.errors import UsageError
+from samestep.protocol.ports import Gathered
+from samestep.state.checkpoint_file import parts_of
 from samestep.state.digest import digests
 from samestep.state.state import State, decode
 from samestep.state.tree import Flattener
@@ -279,6 +281,19 @@ def test_a_replaced_layer_s_own_lists_and_hooks_refer_to_its_new_parts():
     joiner.restore(snapshot(donor))
     assert joiner.values["net"](x).equal(donor.values["net"](x)) and first(x).equal(before)
     assert snapshot(joiner) == snapshot(donor)
+
+
+def test_rows_of_a_constant_give_one_file_on_a_survivor_and_a_restored_rank():
+    rows = np.eye(2)
+    survivor, restored = State({"seen": []}), State({"seen": []})
+    survivor.values["seen"].append(rows[0])
+    restored.restore(snapshot(survivor))
+    files = set()
+    for each in survivor, restored:
+        each.values["seen"].append(rows[0])
+        saved = np.frombuffer(snapshot(each), np.uint8)
+        files.add(b"".join(parts_of(saved, Gathered(modes=survivor.own_modes()))))
+    assert len(files) == 1 and survivor.layout() == restored.layout()
 
 
 def test_a_rank_that_began_with_less_than_rank_0_saves_the_same_bytes():

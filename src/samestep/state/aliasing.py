@@ -5,13 +5,17 @@ restore fills an array that is at home in place. It gives any other new memory, 
 alone. The record has these keys:
 
     first   The names of the arrays that are at home.
-    same    name -> an earlier name with the same elements. Only that one is stored.
+    same    name -> an earlier name with the same elements.
+    omitted Those names of `same` that lie in a home. They are not stored again.
     views   name -> [kind, base, offset, strides]. It lies in the array `base`, in the home of
             `base`, or in a new block named after `base`. A block also keeps a tensor's alignment.
     tensors name at `join` -> the array that this very tensor has been pointed at, as by `.data =`.
     orders  name -> its axes from the slowest to the fastest, where that has changed.
     resized name -> True, if `ndarray.resize` has changed its size, and taken its home along.
     strides name -> a tensor's strides, where those of its axes of length 1 need restoring.
+
+Ranks may differ in what is shared outside the homes. Two rows of a constant are one on a rank that
+took both from it, and two on a rank that got the earlier one in a restore.
 """
 
 import math
@@ -51,6 +55,8 @@ from samestep.state.tensors import (
 )
 from samestep.state.tree import Flattener, array_of, child_name, is_array
 from samestep.state.weak import weak
+
+SHARING = "same", "views", "tensors", "orders", "strides"  # Ranks may differ in these keys.
 
 Arrays = dict[str, NDArray[Any]]
 Kinds = dict[str, TensorKind]
@@ -155,9 +161,11 @@ class Aliasing:
         orders = {name: order_of(x) for name, x in arrays.items() if name not in views}
         shapes = {name: shape for name, (shape, _) in self._strides.items()}
         resized = [x for x in owners if arrays[x].shape != shapes.get(x, arrays[x].shape)]
+        home_places = {places[name] for name in at_home}
         record: Record = {
             "first": sorted(at_home),
             "same": {name: other for name, other in same.items() if other != name},
+            "omitted": [x for x, y in same.items() if x != y and places[x] in home_places],
             "views": dict(sorted(views.items())),
             "tensors": self._repointed(_tensors(flat, parts), places),
             "resized": dict.fromkeys(sorted(resized), True),

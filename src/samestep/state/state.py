@@ -5,8 +5,8 @@ object's `load_state_dict` breaks this, the restore fails rather than train on o
 
 A snapshot holds the values, and a record of layouts, identities, shared memory and the tensors that
 lay on a device. Both depend on the state alone, and not on the program's variables or on whether
-this worker was restored. Only the layers' modes and settings may rightly differ between ranks, so
-they lie apart, under the key `MODES`.
+this worker was restored. Ranks may rightly differ only in modes, settings and shared memory, so
+those lie apart, under the key `MODES`.
 """
 
 import json
@@ -23,7 +23,7 @@ from samestep.core.past import FirstFile, Past
 from samestep.device import cuda
 from samestep.device.arrays import on_device
 from samestep.state import older, safetensors_file, twins
-from samestep.state.aliasing import Aliasing, Arrays, Kinds, views_of
+from samestep.state.aliasing import SHARING, Aliasing, Arrays, Kinds, views_of
 from samestep.state.attributes import Attributes
 from samestep.state.bulk import scan_all
 from samestep.state.contents import Content, parts
@@ -148,7 +148,7 @@ class State:
 
     def own_modes(self) -> str:
         """What this rank's snapshot has under `MODES`."""
-        modes = _take_modes(self._described(self._flatten()[1])) if self._members else {}
+        modes = _take_modes(self._record(self._flatten()[1]))
         return json.dumps(modes, separators=(",", ":")) if modes else ""
 
     def snapshot(
@@ -158,9 +158,12 @@ class State:
         tree, flat = self._flatten()
         record = self._record(flat)
         self._check_surroundings(flat)
-        modes, versions = _take_modes(record), versions_in(flat)
         if is_older := self._kind is not FirstFile.CURRENT:
-            record, versions = older.first_record(self._kind, record, flat, self._flatten()[1]), {}
+            record = older.first_record(self._kind, record, flat, self._flatten()[1])
+            modes, versions, repeated = {}, {}, set(record["memory"].get("same", ()))
+        else:
+            modes, versions = _take_modes(record), versions_in(flat)
+            repeated = set(record["memory"].get("omitted", ()))
         record = {key: value for key, value in record.items() if value}
         metadata = {
             "samestep.version": _VERSIONS[bool(record) if is_older else -1],
@@ -175,7 +178,6 @@ class State:
             if value:
                 metadata[key] = json.dumps(value, separators=(",", ":"))
         metadata |= {LINKS: links} if links else {}
-        repeated = record.get("memory", {}).get("same", {})
         arrays = {name: array for name, array in flat.arrays.items() if name not in repeated}
         return safetensors_file.write(arrays, metadata, allocate)
 
@@ -354,7 +356,8 @@ def _take_modes(record: Record) -> Record:
         name: {k: x.pop(k) for k in _ATTRIBUTES if k in x} for name, x in layers if "class" in x
     }
     objects = {key: record["objects"].pop(key) for key in OF_THE_RANK if key in record["objects"]}
-    taken = {"modes": record.pop("modes"), "added": added, "objects": objects}
+    memory = {key: record["memory"].pop(key) for key in SHARING if key in record["memory"]}
+    taken = {"modes": record.pop("modes"), "added": added, "objects": objects, "memory": memory}
     return {key: each for key, each in taken.items() if each}
 
 
@@ -379,7 +382,7 @@ def _read(buffer: Any) -> _Contents:
     modes = json.loads(metadata.get(MODES, "{}"))
     for name, attributes in modes.pop("added", {}).items():
         record["layout"]["modules"][name] |= attributes
-    record |= modes | {"objects": record.get("objects", {}) | modes.get("objects", {})}
+    record |= modes | {x: record.get(x, {}) | modes.get(x, {}) for x in ("objects", "memory")}
     for name, stored in record.get("memory", {}).get("same", {}).items():
         arrays[name] = arrays[stored]
     tree, declared = (json.loads(metadata[f"samestep.{key}"]) for key in ("tree", "declared"))
