@@ -163,6 +163,14 @@ def test_the_template_loads_nothing_that_the_script_has_yet_to_import(shell):
     assert result(run(shell)) == 12
 
 
+def test_the_template_loads_all_of_an_opening_import(shell):
+    pytest.importorskip("torch")
+    write(shell, after="assert not any(x is vars(torch._dynamo) for x in gc.get_objects())")
+    script = shell.folder / "train.py"  # The collector lists nothing that the template has made.
+    script.write_text("import gc, torch, samestep.torch" + script.read_text())
+    assert result(run(shell)) == 12
+
+
 @pytest.mark.parametrize("script", ["train.py", "outer.py"])
 def test_plain_python_has_a_workers_hash_seed_and_threads_from_the_start(shell, script):
     before = """

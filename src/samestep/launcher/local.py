@@ -28,6 +28,7 @@ from samestep.storage.run_files import Note
 from samestep.storage.tenancy import require_own_shared
 from samestep.system.linux import die_with
 
+_MOST_BLANKS = 128  # Each takes one of the launcher's descriptors until it is used.
 _POLL_S = 0.1  # How often the leader is asked for the job's status.
 
 
@@ -86,6 +87,9 @@ class _WholeJob(Supervisor):
     def __init__(self, commands: Commands, *, fresh: bool, spares: int) -> None:
         super().__init__(commands, fresh=fresh)
         self._spares, self._savers = spares, _agents_with_checkpoints(commands.folder)
+
+    def first_agents(self) -> int:
+        return min(self.commands.crew, _MOST_BLANKS)
 
     def meet_leader(self, first: Status | None) -> None:
         forget_company(RunFolder(self.commands.folder), self.commands.coordinators)

@@ -14,6 +14,7 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
+from samestep.launcher.blanks import Blank
 from samestep.storage import sources
 from samestep.system import notice
 from samestep.system.linux import adopt_orphans, die_with
@@ -22,9 +23,11 @@ from samestep.system.linux import adopt_orphans, die_with
 class Processes:
     """Starts and reaps children. It takes over SIGCHLD, so a program can have only one of these."""
 
-    def __init__(self, stdout: int | None, stderr: int | None, inherit: Sequence[int]) -> None:
-        self._stdout, self._stderr, self._inherit = stdout, stderr, inherit
-        self._children: dict[int, tuple[subprocess.Popen[bytes], Callable[[int], None]]] = {}
+    def __init__(
+        self, stdout: int | None, stderr: int | None, inherit: Sequence[int], blanks: list[Blank]
+    ) -> None:
+        self._stdout, self._stderr, self._inherit, self._blanks = stdout, stderr, inherit, blanks
+        self._children: dict[int, Callable[[int], None]] = {}
         # All children share one record of the program's source files as they were first read. So a
         # restarted agent runs the same program, even if the files have since been edited.
         self._source_log = sources.new_log()
@@ -38,8 +41,22 @@ class Processes:
     def start(self, arguments: list[str], on_exit: Callable[[int], None]) -> int:
         """Runs `samestep ARGUMENTS`. `on_exit` gets its exit code, or minus its signal."""
         shared = {sources.VARIABLE: self._source_log, notice.VARIABLE: self._notices[1]}
+        line = [sys.executable, "-P", "-m", "samestep", *arguments]
+        pid = self._use_blank(line, shared) or self._start_interpreter(line, shared)
+        self._children[pid] = on_exit
+        return pid
+
+    def _use_blank(self, line: list[str], shared: dict[str, int]) -> int | None:
+        if not self._blanks:
+            return None
+        with open(os.devnull) as nothing:
+            streams = nothing.fileno(), self._stdout or 1, self._stderr or 2
+            blank = self._blanks.pop(0)
+            return blank.pid if blank.become(line, streams, shared) else None
+
+    def _start_interpreter(self, line: list[str], shared: dict[str, int]) -> int:
         child = subprocess.Popen(
-            [sys.executable, "-P", "-m", "samestep", *arguments],
+            line,
             stdin=subprocess.DEVNULL,
             stdout=self._stdout,
             stderr=self._stderr,
@@ -48,13 +65,13 @@ class Processes:
             start_new_session=True,  # Ctrl-C reaches the parent alone.
             preexec_fn=partial(die_with, os.getpid()),
         )
-        self._children[child.pid] = child, on_exit
+        child.returncode = 0  # `_reap` waits for it, so `subprocess` must not.
         return child.pid
 
     def close(self) -> None:
         """Kills every descendant, and returns when none is left. No `on_exit` is called."""
-        for child, _ in self._children.values():
-            child.returncode = -signal.SIGKILL
+        for blank in self._blanks:
+            blank.link.close()
         self._children.clear()
         asyncio.get_running_loop().remove_reader(self._notices[0])
         for descriptor in self._source_log, *self._notices:
@@ -75,10 +92,8 @@ class Processes:
     def _reap(self) -> None:
         with suppress(ChildProcessError):
             while (found := os.waitpid(-1, os.WNOHANG))[0]:
-                if found[0] in self._children:
-                    child, on_exit = self._children.pop(found[0])
-                    child.returncode = os.waitstatus_to_exitcode(found[1])
-                    on_exit(child.returncode)
+                if on_exit := self._children.pop(found[0], None):
+                    on_exit(os.waitstatus_to_exitcode(found[1]))
 
 
 def _own_children() -> list[int]:

@@ -28,6 +28,7 @@ from samestep.core.errors import DISMISSED, DataError, Exit, without_traceback
 from samestep.core.messages.agents import RunRequest, StopRequest
 from samestep.core.messages.status import FarStop, Knock, Status
 from samestep.core.os_text import as_given
+from samestep.launcher.blanks import Blank, fork_blanks
 from samestep.launcher.commands import Commands
 from samestep.launcher.processes import Processes
 from samestep.launcher.progress import Progress
@@ -133,7 +134,8 @@ class Supervisor(ABC):
         if on_trial := bool(shared and self._coordinators) and home.is_blank():
             home.remember(shared)
         try:
-            end = asyncio.run(self._supervise())
+            blanks = fork_blanks(len(self._coordinators) + self.first_agents(), self.commands.locks)
+            end = asyncio.run(self._supervise(blanks))
         except KeyboardInterrupt:
             return RunResult(Exit.INTERRUPTED, "interrupted; the same command resumes the job")
         if on_trial and end.code is Exit.USAGE and not self._saw_leader:
@@ -160,6 +162,10 @@ class Supervisor(ABC):
 
     @abstractmethod
     def open_progress(self) -> Progress: ...
+
+    def first_agents(self) -> int:
+        """How many agents this machine expects to start."""
+        return 1
 
     async def first_status(self) -> Status:
         return await self._status()
@@ -204,13 +210,15 @@ class Supervisor(ABC):
             if agent.pid == pid:
                 agent.noticed_at = self._now()
 
-    async def _supervise(self) -> RunResult:
+    async def _supervise(self, blanks: list[Blank]) -> RunResult:
         loop = asyncio.get_running_loop()
         loop.add_signal_handler(signal.SIGTERM, self._stop)
         self._end: asyncio.Future[RunResult] = loop.create_future()
         with (
             closing(self.open_progress()) as self._progress,
-            closing(Processes(*self._progress.streams, self.commands.locks)) as self._processes,
+            closing(
+                Processes(*self._progress.streams, self.commands.locks, blanks)
+            ) as self._processes,
         ):
             self._processes.on_notice = self._hear_notice
             for service in self._coordinators:

@@ -9,12 +9,14 @@ import fcntl
 import os
 import resource
 import signal
+import struct
 
 _SET_PARENT_DEATH_SIGNAL = 1
 _SET_CHILD_SUBREAPER = 36
 _PIDFD_OPEN = 434  # On every architecture. glibc has no wrapper before 2.36.
 _MFD_CLOEXEC = 1
 _F_SETSIG = 10
+_SET_MM, _SET_MM_MAP = 35, 14
 
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -43,6 +45,25 @@ def tie_group(group: int) -> tuple[int, int]:
 def adopt_orphans() -> None:
     """Makes this process the parent of any descendant that loses its own."""
     _libc.prctl(_SET_CHILD_SUBREAPER, ctypes.c_ulong(1))
+
+
+def set_command_line(line: list[str]) -> bool:
+    """Changes what `ps` shows for this process. False if the kernel cannot.
+
+    The call sets all of the bounds of a process's memory, so there must be no other thread.
+    """
+    text = b"".join(os.fsencode(each) + b"\0" for each in line)
+    _libc.malloc.restype = _libc.sbrk.restype = ctypes.c_ulong
+    ctypes.memmove(start := _libc.malloc(ctypes.c_size_t(len(text))), text, len(text))
+    with open("/proc/self/stat", "rb") as file:
+        fields = dict(enumerate(file.read().rpartition(b")")[2].split(), 3))
+    *code_and_data, heap, stack = (int(fields[at]) for at in (26, 27, 45, 46, 47, 28))
+    environment, same_program = (int(fields[50]), int(fields[51])), struct.pack("Ii", 0, -1)
+    bounds = *code_and_data, heap, 0, stack, start, start + len(text), *environment
+    layout = (ctypes.c_uint64 * 13)(*bounds, 0, *struct.unpack("Q", same_program))
+    call, size, zero = map(ctypes.c_ulong, (_SET_MM_MAP, ctypes.sizeof(layout), 0))
+    prctl, layout[5] = _libc.prctl, _libc.sbrk(zero)  # Last, since any `malloc` may move it.
+    return not prctl(_SET_MM, call, layout, size, zero)
 
 
 def pidfd_open(pid: int) -> int:

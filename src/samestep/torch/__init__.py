@@ -5,6 +5,10 @@ the buffers that slot 0 left. Each slot starts from the same model and sends its
 so neither depends on which rank ran which slot.
 """
 
+# Every optimizer imports this, which takes over a second. Here, a script that opens with
+# `samestep.torch` has it loaded once on each machine, and no replacement waits for it.
+import torch._dynamo  # noqa: F401
+
 from samestep.torch.body import LossFunction
 from samestep.torch.loop import backward, train
 

@@ -22,16 +22,17 @@ each worker imports those itself.
 
 
 def opening_libraries(script: list[ast.stmt]) -> list[str]:
-    """The packages that the script imports before any code could configure them."""
+    """The modules that the script imports before any code could configure them."""
     known = {*sys.stdlib_module_names, *SHARED, "samestep"}
     early = takewhile(
         lambda name: name.partition(".")[0] in known and _is_library(name), _leading(script)
     )
-    return [name.removeprefix("samestep.").partition(".")[0] for name in early]
+    return list(early)
 
 
 def load_shared(libraries: list[str]) -> None:
-    if shared := [name for name in libraries if name in SHARED]:
+    """Imports each as the script has it, in the script's order."""
+    if shared := [x for x in libraries if x.removeprefix("samestep.").partition(".")[0] in SHARED]:
         for name in *shared, "numpy.random", "samestep.worker.job":
             # The program's own import will fail too, and report it.
             with suppress(Exception, SystemExit):
