@@ -102,7 +102,7 @@ class Indexed(Kind):
         if item is not None:
             value.__setstate__(item)
         else:
-            field(value, 1).held = ABSENT  # Its source, which it lets go of when it ends.
+            deque(value, 0)  # No index makes it stay ended if its source grows.
 
 
 class Shrinking(Kind):
