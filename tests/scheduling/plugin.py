@@ -40,6 +40,12 @@ def pytest_runtest_protocol(item):
     item.session.stash[_GATE].wait()
 
 
+def pytest_runtest_logreport(report):
+    """A run of all tests is too long to wait for its failures."""
+    if report.failed and hasattr(report, "node"):
+        print(f"\nFailed: {report.nodeid}\n{report.longreprtext[-3000:]}", flush=True)
+
+
 def pytest_terminal_summary(terminalreporter, config):
     if hasattr(config, "workerinput"):
         return
