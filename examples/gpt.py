@@ -68,6 +68,7 @@ def main():
     parser.add_argument("--layers", type=int, default=4)
     parser.add_argument("--width", type=int, default=128)
     parser.add_argument("--vocabulary", type=int, default=256)
+    parser.add_argument("--shard", action="store_true", help="divide AdamW's state among machines")
     args = parser.parse_args()
 
     def warm_up_then_cosine(step):
@@ -90,7 +91,8 @@ def main():
         balance=True,
         state={"model": model, "optimizer": optimizer, "scheduler": scheduler},
     ) as job:
-        for step, loss in samestep.torch.train(job, model, optimizer, mean_loss, clip=1.0):
+        steps = samestep.torch.train(job, model, optimizer, mean_loss, clip=1.0, shard=args.shard)
+        for step, loss in steps:
             scheduler.step()
             if job.rank == 0 and (step.number % 20 == 0 or step.number == args.steps - 1):
                 print(f"step {step.number:5}  loss {loss:.4f}")

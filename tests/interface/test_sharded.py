@@ -122,3 +122,10 @@ def test_a_machine_holds_the_weights_once_and_no_write_or_fork_sees_that(shell):
     assert done.out.count(RIGHT) == 2
     first, second = (x.split("FILES")[1].split() for x in done.out.splitlines() if "FILES" in x)
     assert first == second and len(first) > 10 and "0" not in first
+
+
+def test_a_job_that_cannot_fit_says_what_it_needs(shell):
+    small = "options['copies'] = 1; samestep.worker.sharded.fit.memory_limit = lambda: 4 << 20"
+    said = " ".join(run(shell, before=small, machines=1, code=Exit.USAGE).err.split())
+    assert "has 4.0 MiB of memory, and the job needs at least 4.6 MiB: 1.1 MiB for the" in said
+    assert RIGHT in run(shell, before=small).out

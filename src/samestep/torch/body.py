@@ -5,6 +5,7 @@ A run may be abandoned or repeated, so it changes nothing in the state. It retur
 """
 
 from collections.abc import Callable
+from contextlib import nullcontext
 from itertools import compress
 from typing import Any
 
@@ -23,6 +24,7 @@ from samestep.torch.graphs import GraphCheck, Graphless
 from samestep.torch.inventory import Inventory
 from samestep.torch.means import Means
 from samestep.torch.outcome import PendingUpdate
+from samestep.torch.sharded.optimizer import ShardedOptimizer
 from samestep.torch.unshared import UnsharedLeaves
 from samestep.worker.step import Part, Step
 
@@ -53,6 +55,7 @@ class Body:
         self.model, self.loss, self.state = model, loss, state
         self.graphs = GraphCheck(steps)
         self.unshared = UnsharedLeaves()
+        self.shards: ShardedOptimizer | None = None
         self._last_listed: list[Reference] = []
 
     def begin(self, inventory: Inventory) -> None:
@@ -68,6 +71,11 @@ class Body:
         initialized = first.initialized_buffers()
         if initialized is None:
             return first.collect()
+        if self.shards:
+            raise UsageError(
+                "the model shapes a buffer in its first forward pass. With shard=True, run it once "
+                "on a sample batch before join"
+            )
         # In bare PyTorch the first micro-batch would have set these buffers up for all the others.
         second = _Pass(self, step, "torch.again.", initialized)
         second.contribute()
@@ -84,8 +92,11 @@ class _Pass:
         self._body, self._step, self._prefix, self._initialized = body, step, prefix, initialized
         self._inventory = Inventory(body.model, body.state)
         self._buffers = Buffers(self._inventory)
-        self._buckets = plan_buckets(self._inventory.inside, prefix + "grad.")
+        sharded = body.shards.names if body.shards else {}
+        whole = {each: name for each, name in self._inventory.inside.items() if each not in sharded}
+        self._buckets = plan_buckets(whole, prefix + "grad.")
         self._parameters = [each for bucket in self._buckets for each in bucket.offsets]
+        self._parameters += sharded
         self._extras: dict[int, SlotExtras] = {}
         self._sums: dict[int, bytes] = {}
         self._graphless = Graphless.NONE
@@ -133,7 +144,7 @@ class _Pass:
             new_buffers = buffers.copy()
         used = extras.used.union(compress(self._parameters, counts))
         self._body.graphs.after_step(step.number, self._graphless, has_gradients=bool(used))
-        return PendingUpdate(
+        outcome = PendingUpdate(
             loss=torch.tensor(mean_loss, dtype=torch.float64, device="cpu"),
             inventory=self._inventory,
             means=means,
@@ -143,6 +154,9 @@ class _Pass:
             new_buffers=self._changes(new_buffers),
             unshared=self._body.unshared,
         )
+        if self._body.shards:
+            self._body.shards.end_body(step, outcome)
+        return outcome
 
     def _run_slot(self, part: Part) -> None:
         """Runs one slot, and contributes all but its extras."""
@@ -160,7 +174,9 @@ class _Pass:
         if mean is not None:
             self._body.unshared.find(mean, self._inventory.names)
         sender = Sender(part, self._buckets, weight)
-        sender.run_backward(mean)
+        shards, in_pieces = self._body.shards, set[Tensor]()
+        with shards.sending(part, weight, in_pieces) if shards else nullcontext():
+            sender.run_backward(mean)
         self._body.unshared.add(each for each in self._without_gradients if each.grad is not None)
 
         vector = file = None
@@ -183,7 +199,8 @@ class _Pass:
             totals[0] = np.nan  # No real weight is NaN, so all ranks can tell.
         part.contribute(self._prefix + _TOTALS, totals)
         extras = self._extras[part.slot] = SlotExtras.after_backward(self._inventory, sender, file)
-        flags = np.array([each in sender.used for each in self._parameters] or [False], np.int64)
+        used = sender.used | in_pieces
+        flags = np.array([each in used for each in self._parameters] or [False], np.int64)
         flags[0] += _HAS_EXTRAS if extras else 0
         flags[0] += _HAS_SUMS if further is not None and part.slot < _SLOTS_THAT_TELL else 0
         self._sums[part.slot] = sums.encoded(further or {})

@@ -129,10 +129,7 @@ class Sender:
 
     def _take(self, bucket: Bucket, parameter: Tensor) -> None:
         if parameter not in self._missing[bucket]:
-            raise UsageError(
-                "a parameter got two gradients in one backward pass; "
-                "pass use_reentrant=False to torch.utils.checkpoint"
-            )
+            raise two_gradients()
         # The next layer's gradient can then reuse this warm memory.
         gradient, parameter.grad = parameter.grad, None
         self._put(bucket, parameter, gradient)
@@ -163,6 +160,13 @@ class Sender:
                 self._part.finish_draft(target)
             else:
                 self._part.contribute(bucket.key, target)
+
+
+def two_gradients() -> UsageError:
+    return UsageError(
+        "a parameter got two gradients in one backward pass; "
+        "pass use_reentrant=False to torch.utils.checkpoint"
+    )
 
 
 def _elements(gradient: Tensor | None, parameter: Tensor) -> NDArray[np.float32]:

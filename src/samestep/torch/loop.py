@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable, Generator, Iterator
-from contextlib import AbstractContextManager, suppress
+from contextlib import AbstractContextManager, contextmanager, suppress
 from typing import Any, cast
 
 from torch import Tensor, nn
@@ -14,6 +14,7 @@ from samestep.torch.checks import LostGradientCheck, NanCheck
 from samestep.torch.inventory import Inventory
 from samestep.torch.outcome import PendingUpdate
 from samestep.torch.placeholders import AppliedGradients
+from samestep.torch.sharded.optimizer import ShardedOptimizer
 from samestep.torch.shared.sharing import Sharing
 from samestep.torch.shared.update import Update
 from samestep.torch.sums import GRAD_NORM
@@ -34,6 +35,8 @@ def train(
     loss: LossFunction,
     clip: float | None = None,
     *,
+    shard: bool = False,
+    copies: int = 3,
     prepare: Prepare | None = None,
     preparers: int = PREPARERS,
 ) -> _Steps:
@@ -44,6 +47,9 @@ def train(
     machine's workers hold one copy of the optimizer's state, and share the update.
     The gradients are gone by then, and a loop that uses one is stopped.
     `step.metrics["grad_norm"]` is their norm before clipping.
+
+    With `shard`, the optimizer's state is cut into pieces that each lie on `copies` machines, and
+    a bfloat16 model has float32 master weights there. The norm is then that of `samestep.Sharded`.
     """
     body = _body(job, model, loss)
     if not isinstance(optimizer, Optimizer):
@@ -64,7 +70,21 @@ def train(
         is_first = False
         return applied.hidden(outcome.trained, outcome.inventory.model_parameters)
 
-    return _steps(job.steps(body, prepare=prepare, preparers=preparers), update)
+    @contextmanager
+    def sharded_update(step: Step, outcome: PendingUpdate) -> Iterator[None]:
+        assert body.shards is not None
+        step.metrics[GRAD_NORM] = body.shards.begin_pass(outcome)
+        with applied.hidden(outcome.trained, outcome.inventory.model_parameters):
+            yield
+        body.shards.end_pass()
+
+    if shard:
+        state = session().state
+        assert state is not None
+        body.shards = ShardedOptimizer(model, optimizer, state, limit, copies)
+        job.shard(body.shards.sharded)
+    loop = job.steps(body, prepare=prepare, preparers=preparers)
+    return _steps(loop, sharded_update if shard else update)
 
 
 @one_loop

@@ -21,7 +21,7 @@ class Means:
     """
 
     def __init__(self, weight: float) -> None:
-        self._weight = weight
+        self.weight = weight
         self._sums: dict[Tensor, tuple[Bucket, NDArray[Any]]] = {}
         self._on_device: dict[Tensor, Tensor] = {}
 
@@ -29,7 +29,7 @@ class Means:
         for bucket in buckets:
             total = step.lent_result(bucket.key)
             if bucket.device:  # The sum is this rank's own copy.
-                vector = total.to(bucket.device).div_(self._weight)
+                vector = total.to(bucket.device).div_(self.weight)
                 self._on_device |= {each: bucket.view(vector, each) for each in bucket.offsets}
             else:
                 self._sums |= dict.fromkeys(bucket.offsets, (bucket, total))
@@ -73,7 +73,7 @@ class Means:
     def _divide(self, total: NDArray[Any], vector: Tensor) -> None:
         if vector.dtype is torch.bfloat16:  # NumPy's arithmetic on these is not vectorized.
             np.copyto(as_array(vector), total)
-            vector.div_(self._weight)
+            vector.div_(self.weight)
         else:
             with np.errstate(all="ignore"):  # The program may have asked NumPy to raise.
-                np.divide(total, self._weight, out=as_array(vector))
+                np.divide(total, self.weight, out=as_array(vector))

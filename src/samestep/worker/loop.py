@@ -67,7 +67,7 @@ class Loop:
         self.failure: BaseException | None = None  # Why this worker can never end the job.
         self._session, self._order, self._feed, self._state = session, order, feed, state
         self._evaluator, self._step, self._limit = evaluator, admit.step, limit
-        self._begun, self._saved = False, saved
+        self._begun, self._saved, self._first_machines = False, saved, admit.machines
         self._preparers: Preparers | None = None
         self._sharded: Link | None = None
         self._resumed_at, session.waited_s = time.perf_counter(), 0.0
@@ -110,7 +110,7 @@ class Loop:
             self._saved, self._session.carried_bytes = (), self.self_check.carried_bytes
             self._session.links = self.self_check.links
             if self._sharded:
-                self._sharded.begin_loop(self._session, self._order.seed)
+                self._sharded.begin_loop(self._session, self._order.seed, self._first_machines)
             while not self.over:
                 # Nothing here refers to the last step's results, so their memory can be reused.
                 committed = self._next(body, collect)

@@ -92,6 +92,7 @@ class Admit(Record, frozen=True, tag=True):
     past: Past = Past()
     reading: Reading = Reading()
     job: int = 0
+    machines: int = 1
 
 
 class Joined(Record, frozen=True, tag=True):

@@ -222,5 +222,6 @@ class StateTransfer:
             directive.past,
             directive.reading,
             self._view.job,
+            len(self._view.machines),
         )
         self._port.workers.send(worker.local_rank, order, state)

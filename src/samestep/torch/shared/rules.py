@@ -24,7 +24,7 @@ STEP = "step"
 
 State = dict[str, Any]
 
-_ELEMENTWISE = (
+ELEMENTWISE = (
     *(optim.SGD, optim.Adam, optim.AdamW, optim.Adamax, optim.RAdam),
     *(optim.RMSprop, optim.Adagrad, optim.Adadelta, optim.Rprop),
 )
@@ -35,8 +35,11 @@ _TORCH = sys.modules["torch.optim.optimizer"]
 
 def is_elementwise(optimizer: optim.Optimizer) -> bool:
     """Whether `optimizer.step()` would run a known rule, and none of the program's own code."""
-    if type(optimizer) not in _ELEMENTWISE:
-        return False
+    return type(optimizer) in ELEMENTWISE and runs_torchs_step(optimizer)
+
+
+def runs_torchs_step(optimizer: optim.Optimizer) -> bool:
+    """For an optimizer of one of torch's classes, whether nothing has been added to its `step`."""
     hooks = (
         *(optimizer._optimizer_step_pre_hooks, optimizer._optimizer_step_post_hooks),
         *(_TORCH._global_optimizer_pre_hooks, _TORCH._global_optimizer_post_hooks),
@@ -93,7 +96,7 @@ class Rule:
         self._kind: Any = type(optimizer)
         self._options: dict[str, Any] = dict(options, params=[])
         self._step = inspect.unwrap(self._kind.step)  # Without the profiler's slow marks.
-        self._optimizer = self._new_optimizer(tensor := sample(2, torch.float32))
+        self._optimizer = self._new_optimizer(tensor := _matrix())
         self._exact: dict[torch.dtype, bool] = {}
         self.first_state: State = {}
         """The optimizer's state after a first update of a small tensor."""
@@ -152,7 +155,12 @@ _rules: dict[object, Rule] = {}
 
 @cache
 def _option_names(kind: Any) -> list[str]:
-    return list(kind([sample(1, torch.float32)]).defaults)
+    return list(kind([_matrix()]).defaults)
+
+
+def _matrix() -> Tensor:
+    """Muon takes nothing else."""
+    return sample(4, torch.float32).view(2, 2)
 
 
 def _form(tensor: Tensor) -> object:

@@ -63,7 +63,8 @@ class Holder:
 
     def serve(self, order: ToHolder, data: Bytes | None) -> None:
         if isinstance(order, Build):
-            self._build(order.piece)
+            state = self._build(order.piece, memory.allocate)
+            self._answer(PieceDone(0, block_of(state)), state)
             return
         if self.update is None:
             raise UsageError("only some ranks called `update` of their `Sharded` in this step")
@@ -76,14 +77,17 @@ class Holder:
             case NewWeights(piece):
                 self._weights.write(piece, data)
 
-    def _build(self, index: int) -> None:
+    def size_of(self, index: int) -> int:
+        """The bytes of a piece's state."""
+        return len(self._build(index, _private))
+
+    def _build(self, index: int, allocate: Callable[[int], Bytes]) -> Bytes:
         seed_generators(piece_seed(self._seed, -1, index))
         made = [
             (self._weights.tensors[segment.tensor], segment, self._first(piece))
             for segment, piece in self._pieces(index, self._read_weights(index, _private))
         ]
-        state = piece_file.write(made, memory.allocate)
-        self._answer(PieceDone(0, block_of(state)), state)
+        return piece_file.write(made, allocate)
 
     def _update(self, update: StepUpdate, order: Update, lent: Bytes) -> None:
         index, is_trial = order.piece, order.writing is Writing.NOWHERE

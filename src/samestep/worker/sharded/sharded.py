@@ -13,6 +13,7 @@ from samestep.state.tensors import as_array
 from samestep.worker.body.run import BodyRun
 from samestep.worker.body.stand_in import StandIn
 from samestep.worker.session import Session
+from samestep.worker.sharded.fit import require_room
 from samestep.worker.sharded.gradients import Gradients
 from samestep.worker.sharded.holder import First, Holder, Piece, StepUpdate
 from samestep.worker.sharded.weights import Weights
@@ -101,8 +102,9 @@ class Link:
     def of(sharded: Sharded) -> "Link":
         return sharded._link
 
-    def begin_loop(self, session: Session, seed: int) -> None:
+    def begin_loop(self, session: Session, seed: int, machines: int) -> None:
         self._session, self.holder = session, Holder(session, self.weights, self._first, seed)
+        require_room(self.weights, self.holder, machines)
         session.serve_piece = self.holder.serve
         session.queue(Declared(self.weights.specs.sharding))
 

@@ -1,0 +1,123 @@
+"""What `train` does in the body and in the pass, when the optimizer's state is sharded.
+
+Any other trained tensor, such as a parameter of the loss or one of a second optimizer, gets a whole
+gradient as in any job.
+"""
+
+import math
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from functools import partial
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+from torch.optim import Optimizer
+
+from samestep.core.errors import UsageError
+from samestep.core.shards.cut import LONGEST
+from samestep.state.state import State
+from samestep.torch.buckets import two_gradients
+from samestep.torch.outcome import PendingUpdate
+from samestep.torch.sharded import absent, parameters
+from samestep.torch.sharded.update import PieceUpdate
+from samestep.torch.shared.clipping import norm_of
+from samestep.worker.sharded.sharded import Sharded
+from samestep.worker.step import Part, Step
+
+
+class ShardedOptimizer:
+    def __init__(
+        self, model: nn.Module, optimizer: Optimizer, state: State, clip: float | None, copies: int
+    ) -> None:
+        self._model, self._optimizer, self._clip = model, optimizer, clip
+        self._norm, self._factor = 0.0, 1.0  # Of the last run.
+        self.names = names = parameters.sharded_parameters(model, optimizer)
+        for name, each in model.named_parameters():
+            if not each.is_cpu:
+                raise UsageError(f"shard=True is for the CPU, and {name!r} is on {each.device}")
+            if each in names and optimizer.state.get(each):
+                raise UsageError(
+                    f"the optimizer already has state for {name!r}, and shard=True builds that on "
+                    "the holders. Start a new run, with an optimizer whose `state` is empty"
+                )
+        if not names:
+            raise UsageError("with shard=True, the optimizer must have parameters of the model")
+        update = PieceUpdate(optimizer, names)
+        for parameter, name in names.items():
+            parameters.move_to_pages(parameter, name, state)
+        self._weights = {name: parameters.weights_of(x, name) for x, name in names.items()}
+        self._forms = list(map(_form, names))
+        whole = list(self._weights) if update.is_whole else []
+        self.sharded = Sharded(self._weights, update.first, whole=whole, copies=copies)
+        self._state = optimizer.state = absent.AbsentState(dict, optimizer.state)
+        self._state.sharded = names
+
+    @contextmanager
+    def sending(self, part: Part, weight: float, used: set[Tensor]) -> Iterator[None]:
+        """Contributes and frees each gradient that the block makes, and notes it in `used`."""
+
+        def take(parameter: Tensor) -> None:
+            gradient, parameter.grad = parameter.grad, None
+            if gradient is not None:
+                if parameter in used:
+                    raise two_gradients()
+                used.add(parameter)
+                self._contribute(part, parameter, gradient.detach().to_dense(), weight)
+
+        with ExitStack() as hooks:
+            for each in self.names:
+                if each.requires_grad:
+                    register: Any = each.register_post_accumulate_grad_hook
+                    hooks.enter_context(register(take))
+            yield
+        for each in self.names:
+            take(each)
+        self.sharded.finish(part)
+
+    def end_body(self, step: Step, outcome: PendingUpdate) -> None:
+        """Finds the norm, and leaves the update for the holders."""
+        means, in_model = outcome.means, outcome.inventory.model_parameters
+        others = [each for each in in_model if each in outcome.used and each not in self.names]
+        norms = map(norm_of, means.in_turn(others))
+        self._norm = math.hypot(self.sharded.norm(step) / means.weight, *norms)
+        self._factor = 1.0 if self._clip is None else min(self._clip / (self._norm + 1e-6), 1.0)
+        update = PieceUpdate(self._optimizer, self.names)
+        self.sharded.update(step, partial(update.apply, weight=means.weight, factor=self._factor))
+
+    def begin_pass(self, outcome: PendingUpdate) -> float:
+        """Updates the parameters that are not sharded, and returns the model's gradient's norm."""
+        outcome.set_gradients(leaving_out=self.names)
+        for each in outcome.inventory.model_parameters:
+            if each.grad is not None:
+                each.grad.mul_(self._factor)
+            elif each in outcome.used:
+                torch.autograd.graph.increment_version(each)
+        self._optimizer.step()
+        return self._norm
+
+    def end_pass(self) -> None:
+        """Follows each parameter to where the pass has left it."""
+        names = parameters.sharded_parameters(self._model, self._optimizer)
+        if self._optimizer.state is not self._state:
+            raise absent.refusal()
+        changed = [x for x, old in zip(self.names, self._forms, strict=True) if _form(x) != old]
+        changed += [x for x in self.names | names if names.get(x) != self.names.get(x)]
+        if changed:
+            raise UsageError(
+                f"the loop added, removed or reshaped {(self.names | names)[changed[0]]!r}, but "
+                "with shard=True the optimizer's parameters are fixed. To train one only in some "
+                "steps, give it to the optimizer at the start, and set its requires_grad"
+            )
+        self._weights |= {name: parameters.weights_of(x, name) for x, name in names.items()}
+
+    def _contribute(self, part: Part, parameter: Tensor, gradient: Tensor, weight: float) -> None:
+        flat = parameters.in_memory_order(gradient, parameter)
+        for start in range(0, len(flat), LONGEST):
+            window = flat[start : start + LONGEST]
+            scaled = window if weight == 1 else window * weight  # Two gradients may share memory.
+            self.sharded.contribute(part, self.names[parameter], scaled, start=start)
+
+
+def _form(parameter: Tensor) -> object:
+    return parameter.shape, parameter.stride(), parameter.dtype, parameter.device

@@ -1,0 +1,69 @@
+"""`train(..., shard=True)` gives the bits of `train`, on any machines and through any fault."""
+
+from pathlib import Path
+
+import pytest
+
+import samestep
+
+from .test_sharded import Sharded
+
+pytestmark = pytest.mark.slow
+torch = pytest.importorskip("torch")
+
+
+class Gpt(Sharded):
+    def __init__(self, folder, **options):
+        super().__init__(folder, **options)
+        self.script = Path(__file__).with_name("sharded_gpt.py")
+
+
+@pytest.fixture(scope="session")
+def unbroken(tmp_path_factory, cached):
+    @cached
+    def gpt_run(**program):
+        cluster = Gpt(tmp_path_factory.mktemp("unbroken"), machines=1, program=program)
+        try:
+            return cluster.start().result()
+        finally:
+            cluster.close()
+
+    return gpt_run
+
+
+@pytest.mark.parametrize("optimizer", ["AdamW", "SGD", "Muon"])
+def test_without_clipping_the_bits_are_the_unsharded_jobs(unbroken, optimizer):
+    if not hasattr(torch.optim, optimizer):
+        pytest.skip(f"this torch has no {optimizer}")
+    ours, plain = (unbroken(optimizer=optimizer, plain=plain).model for plain in (None, True))
+    assert ours["bits"] == plain["bits"]
+    assert ours["metrics"] == [pytest.approx(row, rel=1e-5) for row in plain["metrics"]]
+
+
+def test_clipping_differs_from_torchs_only_by_rounding(unbroken):
+    ours, plain = (unbroken(optimizer="SGD", clip=0.5, plain=x).model for x in (None, True))
+    assert min(row["grad_norm"] for row in ours["metrics"]) > 0.6
+    assert ours["metrics"] == [pytest.approx(row, rel=1e-5) for row in plain["metrics"]]
+
+
+@pytest.mark.parametrize(("dtype", "balance"), [("float32", None), ("bfloat16", True)])
+def test_kills_a_lost_machine_and_a_resize_change_no_bit(make, unbroken, dtype, balance):
+    program = {"dtype": dtype, "clip": 1.0}
+    job = make(Gpt, machines=4, program=program | {"balance": balance})
+    places = ("computing", 2, 1), ("committed", 4, 2), ("computing", 6, 0), ("computing", 7, 0)
+    in_body, in_pass, lost, resized = (job.trap(*place) for place in places)
+    job.kill(job.start().caught(in_body))
+    job.kill(job.caught(in_pass))
+    job.restart(job.parent_of(job.caught(lost)))
+    job.caught(resized)
+    job.resize(2)
+    job.reviewed()
+    resized.release()
+    result = job.result()
+    assert result == unbroken(**program)
+    assert job.went_back_to() == []
+    losses = [row["loss"] for row in result.model["metrics"]]
+    assert losses[-1] < losses[0] - 1
+    best = samestep.load_state(job.folder, "best")
+    assert best["metrics"] == result.model["metrics"][:5]
+    assert best["model"]["tokens.weight"].dtype == getattr(torch, dtype)

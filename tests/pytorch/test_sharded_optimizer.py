@@ -1,0 +1,144 @@
+"""What `train(..., shard=True)` does to a piece, and what it refuses. No job runs here."""
+
+import copy
+
+import pytest
+
+from samestep.core.errors import UsageError
+from samestep.state.state import State
+from samestep.state.tensors import as_array, tensor_view
+from samestep.worker.sharded.holder import Piece
+
+torch = pytest.importorskip("torch")
+
+from torch import nn, optim  # noqa: E402
+
+from samestep.torch.sharded.optimizer import ShardedOptimizer  # noqa: E402
+from samestep.torch.sharded.update import WHOLE, PieceUpdate  # noqa: E402
+from samestep.torch.shared.rules import ELEMENTWISE  # noqa: E402
+
+
+class InPieces:
+    def __init__(self, kind, values):
+        parameter = nn.Parameter(values.clone())
+        self.update = PieceUpdate(kind([parameter], lr=1e-2), {parameter: "w"})
+        self.weights = as_array(parameter).reshape(-1)
+        self.cuts = [slice(None)] if self.update.is_whole else [slice(128), slice(128, None)]
+        self.pieces = [Piece("w", cut.start or 0, self.weights[cut]) for cut in self.cuts]
+        for piece in self.pieces:
+            piece.state = self.update.first(piece)
+
+    def step(self, total):
+        for piece, cut in zip(self.pieces, self.cuts, strict=True):
+            piece.sum = as_array(total).reshape(-1)[cut].copy()
+            self.update.apply(piece, weight=4.0, factor=0.3)
+        return tensor_view(self.weights).view(total.shape)
+
+
+@pytest.mark.parametrize("kind", [*ELEMENTWISE, *WHOLE], ids=lambda kind: kind.__name__)
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16], ids=str)
+def test_pieces_follow_torchs_update_of_float32_weights(kind, dtype):
+    if kind is optim.Adagrad and torch.__version__ < "2.5":
+        pytest.skip("this Adagrad makes its state only in its constructor")
+    first, *totals = torch.randn(7, 13, 17, generator=torch.Generator().manual_seed(0)).to(dtype)
+    ours, master = InPieces(kind, first), nn.Parameter(first.float().clone())
+    optimizer = kind([master], lr=1e-2)
+    for number, total in enumerate(totals):
+        master.grad = total.float() / 4 * 0.3
+        optimizer.step()
+        assert torch.equal(ours.step(total), master.to(dtype))
+        if number == 2:
+            ours.weights[5] = master.data.view(-1)[5] = 0.25
+    assert not torch.equal(master.view(-1)[6:], first.float().view(-1)[6:])
+
+
+def shard(model, optimizer):
+    state = State({"model": model, "optimizer": optimizer})
+    return ShardedOptimizer(model, optimizer, state, None, 3), state
+
+
+class Own(optim.Adam):
+    pass
+
+
+def stepped(model):
+    optimizer = optim.Adam(model.parameters())
+    model(torch.ones(2)).sum().backward()
+    optimizer.step()
+    return optimizer
+
+
+def hooked(model):
+    optimizer = optim.Adam(model.parameters())
+    optimizer.register_step_pre_hook(print)
+    return optimizer
+
+
+def with_gaps(model):
+    model.bias = nn.Parameter(torch.zeros(6)[::2])
+    return optim.Adam(model.parameters())
+
+
+REFUSED = {
+    "cannot divide the work of a Own": lambda model: Own(model.parameters()),
+    "cannot divide the work of a LBFGS": lambda model: optim.LBFGS(model.parameters()),
+    "'weight', since it is torch.float16": lambda model: optim.Adam(model.half().parameters()),
+    "must have parameters of the model": lambda _: optim.Adam([nn.Parameter(torch.ones(1))]),
+    "already has state for 'weight'": stepped,
+    "step hooks": hooked,
+    "'bias', since it has gaps": with_gaps,
+}
+
+
+@pytest.mark.parametrize("message", REFUSED)
+def test_what_cannot_be_sharded_is_named(message):
+    optimizer = REFUSED[message](model := nn.Linear(2, 3))
+    with pytest.raises(UsageError, match=message):
+        shard(model, optimizer)
+
+
+def test_a_model_off_the_cpu_is_refused():
+    model = nn.Linear(2, 3, device="meta")
+    with pytest.raises(UsageError, match="'weight' is on meta"):
+        ShardedOptimizer(model, optim.Adam(model.parameters()), State({}), None, 3)
+
+
+@pytest.mark.parametrize(
+    ("code", "message"),
+    [
+        ("optimizer.state[model.weight]", "uses optimizer.state"),
+        ("optimizer.state.get(model.weight)", "uses optimizer.state"),
+        ("list(optimizer.state.values())", "uses optimizer.state"),
+        ("optimizer.state.clear()", "uses optimizer.state"),
+        ("optimizer.state_dict()", "uses optimizer.state"),
+        ("copy.deepcopy(optimizer)", "uses optimizer.state"),
+        ("optimizer.load_state_dict(earlier)", "uses optimizer.state"),
+        ("optimizer.add_param_group({'params': [model.bias]})", "added, removed or .* 'bias'"),
+        ("model.weight.data = torch.zeros(4, 2)", "reshaped 'weight'"),
+    ],
+)
+def test_a_pass_that_needs_the_whole_optimizer_is_stopped(code, message):
+    optimizer = optim.Adam([(model := nn.Linear(2, 3)).weight])
+    scope = {"model": model, "optimizer": optimizer, "earlier": optimizer.state_dict()}
+    shards, _ = shard(model, optimizer)
+    with pytest.raises(UsageError, match=message):
+        exec(f"{code}; shards.end_pass()", scope | {"copy": copy, "torch": torch, "shards": shards})
+
+
+def test_state_that_is_turned_on_late_is_refused():
+    ours = InPieces(optim.SGD, torch.ones(200))
+    optimizer = ours.update._optimizer
+    optimizer.param_groups[0]["momentum"] = 0.9
+    ours.update = PieceUpdate(optimizer, {optimizer.param_groups[0]["params"][0]: "w"})
+    with pytest.raises(UsageError, match="turn such a setting on before the first step"):
+        ours.step(torch.ones(200))
+
+
+def test_only_a_weight_with_no_view_moves_and_the_state_does_not_show_it():
+    model = nn.Sequential(nn.Linear(200, 100), nn.Linear(200, 100))
+    state = State({"model": model, "optimizer": (optimizer := optim.Adam(model.parameters()))})
+    view, address, layout = model[0].weight.detach(), model[1].weight.data_ptr(), state.layout()
+    ShardedOptimizer(model, optimizer, state, None, 3)
+    assert model[0].weight.data_ptr() == view.data_ptr()
+    assert model[1].weight.data_ptr() != address
+    assert state.layout() == layout
