@@ -22,6 +22,9 @@ SHARD_EXTENSION = re.compile(r"(^|\.)(jsonl|ndjson|parquet|arrow|csv|tsv|tar)(\.
 BLOCKING_FACTORS = (20, 100, 126, 200, 400, 1000, 2000, *(1 << n for n in range(5, 14)))
 RECORD_SIZES = [factor * tarfile.BLOCKSIZE for factor in BLOCKING_FACTORS]
 """Writers end an archive with two blocks of zeros, and fill it up to a multiple of such a size."""
+# Of a file or of its attributes: the name, the size and the type, if the name has no prefix.
+_HEADER = re.compile(rb"(.{100}).{24}([0-7]{11})[ \0].{20}([0x]).{188}\0", re.DOTALL)
+_ONLY_TIMES = re.compile(rb"(?:\d+ [acm]time=[-\d.]+\n)*")
 
 
 class _Sample(Struct):
@@ -48,15 +51,19 @@ class Tar(Format):
         return replace(scan, decoded_bytes=_size(samples))
 
     def decode(self, stored: Sequence[bytes]) -> Sequence[Any]:
-        return [_unpack(record) for record in stored]
+        return [_unpack_plain(record) or _unpack(record) for record in stored]
 
 
 def _fields(archive: tarfile.TarFile) -> Iterator[tuple[str, str, tarfile.TarInfo]]:
     """Each member that belongs to a sample. Folders and hidden files do not."""
     for member in archive:
-        name = NAME.fullmatch(member.name)
-        if name and not member.isdir() and not METADATA.match(member.name):
-            yield name[1], name[2].lower(), member
+        if not member.isdir() and (field := _field(member.name)):
+            yield *field, member
+
+
+def _field(name: str) -> tuple[str, str] | None:
+    parts = NAME.fullmatch(name)
+    return (parts[1], parts[2].lower()) if parts and not METADATA.match(name) else None
 
 
 def _samples(path: str) -> list[_Sample]:
@@ -128,6 +135,25 @@ def _refuse_packed_corpus(samples: list[_Sample]) -> None:
 
 def _size(samples: list[_Sample]) -> int:
     return sum(size for sample in samples for size in sample.sizes.values())
+
+
+def _unpack_plain(record: bytes) -> dict[str, Any] | None:
+    """Like `_unpack`, and several times as fast. None unless its headers are of the usual kinds."""
+    sample: dict[str, Any] = {}
+    at, end = 0, len(record)
+    while at < end:
+        if (header := _HEADER.match(record, at)) is None:
+            return None
+        name, size, kind = header.groups()
+        start = at + tarfile.BLOCKSIZE
+        stop = start + int(size, 8)
+        at = stop + -stop % tarfile.BLOCKSIZE
+        if kind == tarfile.XHDTYPE:
+            if not _ONLY_TIMES.fullmatch(record, start, stop):
+                return None
+        elif field := _field(name.partition(b"\0")[0].decode(errors="surrogateescape")):
+            sample["__key__"], sample[field[1]] = field[0], record[start:stop]
+    return sample if at == end else None
 
 
 def _unpack(record: bytes) -> dict[str, Any]:
