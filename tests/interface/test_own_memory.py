@@ -60,14 +60,15 @@ def test_a_forked_child_keeps_the_values_of_its_step(shell, name, size, fork):
     run(shell, size=size, steps=12, loop=FORKS.format(fork=fork, name=name), after=after)
 
 
-def test_kept_results_use_no_descriptors(shell):
+@pytest.mark.parametrize(("size", "steps", "limit"), [(5000, 300, 200), (530_000, 60, 80)])
+def test_kept_results_use_no_descriptors(shell, size, steps, limit):
     run(
         shell,
-        size=5000,
-        steps=300,
+        size=size,
+        steps=steps,
         loop="        kept.append((arrays['sum'], arrays['gather']))",
         after="assert all((each == n).all() for n, pair in enumerate(kept) for each in pair)",
-        preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (200, 200)),
+        preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limit)),
     )
 
 

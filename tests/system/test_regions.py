@@ -9,6 +9,7 @@ from collections import deque
 
 import pytest
 
+from samestep.transport import memory
 from samestep.transport.channel import Channel
 from samestep.transport.link import Link, receive_with_files
 from samestep.transport.memory import Pool, Region, region_of
@@ -110,3 +111,20 @@ def test_a_descriptor_that_linux_refuses_is_sent_again_with_its_message(monkeypa
     os.close(*receiver.descriptors)
     for each in sender, receiver:
         each._socket.close()
+
+
+@pytest.mark.parametrize("kept_steps", [1, 2, 5, 40])
+def test_a_held_array_keeps_its_values_and_its_region_is_reused_afterwards(kept_steps):
+    pool, kept, regions = memory.Pool(), {}, set()
+    descriptors = len(os.listdir("/proc/self/fd"))
+    for step in range(30):
+        pool.age()
+        lent = pool.allocate(2 << 20)
+        lent[:] = step
+        regions.add(memory.region_of(lent).id)
+        kept[step] = memory.held(lent)
+        del lent
+        kept.pop(step - kept_steps, None)
+        assert all(x[0] == x[-1] == n and not x.flags.writeable for n, x in kept.items())
+        assert len(os.listdir("/proc/self/fd")) <= descriptors + 5
+    assert len(regions) == (kept_steps + 1 if kept_steps <= 2 else 30)

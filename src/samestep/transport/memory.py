@@ -5,6 +5,7 @@ one costs about ten times as much to fill as a used one, so they are pooled.
 """
 
 import ctypes
+import fcntl
 import mmap
 import os
 import resource
@@ -12,6 +13,7 @@ import threading
 import weakref
 from collections import deque
 from collections.abc import Callable
+from contextlib import suppress
 from functools import cache
 from itertools import count
 
@@ -29,6 +31,7 @@ MIN_SHARED_BYTES = 8 << 10
 _MAP_FIXED = 0x10
 _MREMAP_MAYMOVE_FIXED_DONTUNMAP = 1 | 2 | 4
 HUGE_PAGE_BYTES = 2 << 20  # One page table maps this much, and an aligned one moves whole.
+_MIN_HELD_BYTES = HUGE_PAGE_BYTES
 _MADV_COLLAPSE = 25  # From Linux 6.1, even where shared memory has no huge pages by default.
 _FAILED = ctypes.c_void_p(-1).value
 _IDLE_STEPS = 16
@@ -92,6 +95,21 @@ class _Window:
         self.__array_interface__ = {"version": 3, "shape": (size,), "typestr": "|u1", "data": data}
 
 
+class _Held:
+    """The base of an array that keeps its values for good. See `held`."""
+
+    def __init__(self, region: "Region", size: int) -> None:
+        self.addresses = _Addresses(size)
+        own = os.open(f"/proc/self/fd/{region.fileno()}", os.O_RDONLY)  # A dup has no own lock.
+        try:
+            fcntl.flock(own, fcntl.LOCK_SH)
+            map_privately(self.addresses.start, own, range(size))
+        finally:
+            os.close(own)
+        data = self.addresses.start, True
+        self.__array_interface__ = {"version": 3, "shape": (size,), "typestr": "|u1", "data": data}
+
+
 class Region:
     """One shared file and this process's mapping of it. Takes over the descriptor.
 
@@ -141,6 +159,15 @@ class Region:
 
     def fileno(self) -> int:
         return self._descriptor
+
+    def is_held(self) -> bool:
+        """Whether any process has an array of it from `held`."""
+        try:
+            fcntl.flock(self._descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return True
+        fcntl.flock(self._descriptor, fcntl.LOCK_UN)
+        return False
 
     def close_file(self) -> None:
         """Frees the descriptor. The mapping stays, but cannot be sent, sealed or made afresh."""
@@ -202,6 +229,30 @@ def region_of(array: Bytes) -> Region | None:
     return array.base.region if isinstance(array.base, _Window) else None
 
 
+def held(array: Bytes) -> Bytes | None:
+    """A borrowed array whose values are final, as a read-only one that no later step changes.
+
+    It is a private mapping with a lock on the region, and no pool reuses a locked region. Linux
+    keeps the lock while any process has the mapping, a forked child too, and needs no descriptor
+    for that. None if a copy is quicker, or is the only way. See journal/held-results.md.
+    """
+    if len(array) < _MIN_HELD_BYTES or (region := region_of(array)) is None or not _can_hold():
+        return None
+    return np.asarray(_Held(region, len(array)))
+
+
+@cache
+def _can_hold() -> bool:
+    """Whether a mapping keeps its file's lock on this kernel. No manual promises it."""
+    with suppress(OSError):
+        region = Region.create(mmap.PAGESIZE)
+        mapping = _Held(region, region.size)
+        was_held = region.is_held()
+        del mapping
+        return was_held and not region.is_held()
+    return False
+
+
 def sealed(array: Bytes) -> Bytes:
     """The contents of a lent array, which no write to that array or its views can reach."""
     window = array.base
@@ -229,11 +280,18 @@ class Pool:
         self._sizes: set[int] = set()  # Those that this step has asked for,
         self._last_sizes: set[int] = set()  # and the last that asked for any.
         self._exposed: dict[Region, int] = {}  # Those that the program has, and since when.
+        self._held: list[tuple[int, Region]] = []  # Free, but found to be `held` in this step.
         self._lock = threading.Lock()
 
     def has(self, size: int) -> bool:
         """Whether `allocate` needs no new memory."""
-        return size < MIN_SHARED_BYTES or bool(self._free.get(_whole_pages(size)))
+        if size < MIN_SHARED_BYTES:
+            return True
+        with self._lock:
+            free = self._free.get(_whole_pages(size), deque())
+            if found := self._take_unheld(free):
+                free.append(found)
+        return found is not None
 
     def allocate_for_good(self, size: int) -> Bytes:
         """New memory, which never comes back."""
@@ -252,8 +310,8 @@ class Pool:
             if not self._free.get(pages) and pages not in self._last_sizes:
                 self._make_room(pages)
             free = self._free.setdefault(pages, deque())
-            used = free.pop()[1] if free else None
-        region = used or _new_region(size)
+            used = self._take_unheld(free)
+        region = used[1] if used else _new_region(size)
         forks, step = _forks.count(), self._step
         if exposed:
             self._exposed[region] = step
@@ -269,12 +327,25 @@ class Pool:
         """Call once a step."""
         with self._lock:
             self._step += 1
+            while self._held:
+                last = self._held.pop()
+                self._free.setdefault(last[1].size, deque()).append(last)
             self._last_sizes, self._sizes = self._sizes or self._last_sizes, set()
             for region, since in self._exposed.copy().items():
                 if since < self._step - _KEPT_STEPS and self._exposed.pop(region, None) is not None:
                     region.close_file()
             if not self._step % _IDLE_STEPS:
                 self._drop_idle(before=self._step - _IDLE_STEPS)
+
+    def _take_unheld(self, free: deque[tuple[int, Region]]) -> tuple[int, Region] | None:
+        """The last to have come back that nobody holds. The held ones wait for the next step."""
+        while free:
+            step, region = last = free.pop()
+            if region.size < _MIN_HELD_BYTES or not region.is_held():
+                return last
+            if step >= self._step - _KEPT_STEPS:  # Otherwise the program means to keep it.
+                self._held.append(last)
+        return None
 
     def _make_room(self, size: int) -> None:
         """Drops what the last step did not use either, or else the region nearest in size."""

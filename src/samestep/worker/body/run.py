@@ -105,6 +105,7 @@ class BodyRun:
         self._buffers: dict[tuple[int, int], Bytes] = {}  # By address and size.
         # Each result, and whether the program gets it as a tensor.
         self._results: dict[Name, tuple[NDArray[Any], TensorKind]] = {}
+        self._alone: dict[Name, Bytes] = {}  # The memory of each that was not in a pack.
         packing.enter_step(go.assignment.step)
 
     def has_slot(self, index: int) -> bool:
@@ -255,7 +256,7 @@ class BodyRun:
         self._send_packs()
 
     def result(self, name: Name, *, lent: bool = False) -> Any:
-        """The program's own copy of a result.
+        """A result as the program's own, which keeps its values.
 
         With `lent`, an array stays in the agent's memory, which a later step reuses. The library
         may read that, but must not let the program have it: a forked child could not keep it.
@@ -266,7 +267,11 @@ class BodyRun:
                 return self._crossing.take(name, array)
         if tensor:
             return tensor_copy(array)
-        return array if lent else read_only_copy(array) if array.shape else array[()]
+        if lent:
+            return array
+        if name in self._alone and (own := memory.held(self._alone[name])) is not None:
+            return own.view(array.dtype).reshape(array.shape)
+        return read_only_copy(array) if array.shape else array[()]
 
     def finish(self, findings: Findings, busy_s: float) -> None:
         """Says that the body has returned, and waits for the commit."""
@@ -287,7 +292,7 @@ class BodyRun:
     def release(self) -> None:
         """Drops the run's memory, since the program may keep its `Step` for a long time."""
         self.open = False
-        self._sums, self._buffers, self._results = {}, {}, {}
+        self._sums, self._buffers, self._results, self._alone = {}, {}, {}, {}
         self._sorter = Sorter(self.assignment.step, self._session.pool)
         self._crossing.close()
 
@@ -438,7 +443,7 @@ class BodyRun:
             self._results |= unpack(packing.described(result.listing), data)
             return
         array = data.view(spec.result_dtype).reshape(spec.result_shape)
-        self._results[spec.name] = array, spec.tensor
+        self._alone[spec.name], self._results[spec.name] = data, (array, spec.tensor)
         if crosses(spec.tensor, len(data)):
             self._crossing.fetch(spec, data)
         # A small key comes alone only if the ranks' packs differed.
