@@ -13,7 +13,7 @@ from samestep import load_state
 from samestep.agent.disk import BackgroundDisk
 from samestep.agent.shelf import Shelf
 from samestep.core.errors import UsageError
-from samestep.protocol.ports import Gathered
+from samestep.protocol.ports import SaveOrder
 from samestep.state.state import State
 from samestep.storage import claims
 from samestep.storage.checkpoints import Checkpoints
@@ -42,9 +42,9 @@ def save(folder, shared, job, step, discard=()):
         disk, saved = BackgroundDisk(loop, folder, shared), loop.create_future()
         try:
             disk.claim(job, spare=False)
-            disk.discard(discard)
-            disk.save(step, STATE, Gathered(), lambda *outcome: saved.set_result(outcome))
-            assert not (await saved)[1]
+            disk.discard(discard, ())
+            disk.save(SaveOrder(1, step, STATE), saved.set_result)
+            assert not (await saved).error
             return [at for at, _ in disk.files()]
         finally:
             await disk.close()

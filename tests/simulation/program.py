@@ -10,10 +10,12 @@ from functools import cache
 import numpy as np
 
 from samestep.core.entries import Settings, Start
+from samestep.core.listing import ALL
 from samestep.core.order.order import Order
 from samestep.core.reduce import packing
 from samestep.core.reduce.spec import Spec, runs
 from samestep.data.manifest import Manifest
+from samestep.state import safetensors_file
 
 RECORDS, BATCH, WIDTH = 53, 12, 256
 STEPS_PER_EPOCH = -(-RECORDS // BATCH)
@@ -53,6 +55,12 @@ class Habits:
 
 def initial_state(salt):
     return _FEATURES[salt % RECORDS]
+
+
+def snapshot(state, share=ALL):
+    """The state as a real file, which also has a layer that never changes."""
+    arrays = {"frozen": _FEATURES[0], "w": state}
+    return safetensors_file.write(arrays, {}, lambda size: np.empty(size, np.uint8), share=share)
 
 
 def updated(state, results, settings):

@@ -4,11 +4,14 @@ import numpy as np
 from msgspec.structs import replace
 
 from samestep.core import entries
+from samestep.core.blocks import block_of
 from samestep.core.entries import Machine, Run
 from samestep.core.errors import Exit
+from samestep.core.listing import Listing
 from samestep.core.messages.agents import ExitOrder, FromLeader, Heartbeat, ResultList, Vote
 from samestep.core.messages.following import Fetch
 from samestep.core.messages.peers import Chunk
+from samestep.core.messages.saving import Saved
 from samestep.core.reduce.arithmetic import checksum
 from samestep.protocol.history import History
 from samestep.protocol.leader.leader import Leader
@@ -233,6 +236,8 @@ class DataPath:
 class Disk:
     """An agent's folder. A file's content is None once it has rotted."""
 
+    is_shared = False
+
     def __init__(self, agent):
         self.home, self.world, self.after = agent.home, agent.world, agent.after
         self._referee, self._keeper = agent.job.referee, agent.job.keeper
@@ -277,8 +282,32 @@ class Disk:
         if not self.home.reads_hang:
             self.after(self.world.duration(0.3), finish)
 
-    def save(self, step, state, gathered, then):
-        self.write(step, self._agent.job.carried.file(self._agent, step, state, gathered), then)
+    def listing(self, step, digest, then):
+        def cut(state):
+            return Listing(
+                tuple(block_of(state[at : at + 256]) for at in range(0, len(state), 256))
+            )
+
+        self.load(step, digest, lambda state: then(None if state is None else cut(state)))
+
+    def get(self, step, digest, block, offset, into, then):
+        def take(state):
+            if state is not None:
+                into[:] = state[offset : offset + block.size]
+                require(block_of(into) == block, "a block was asked for at another's place")
+            then(state is not None)
+
+        self.load(step, digest, take)
+
+    def is_saved_as(self, state, digest):
+        return checksum(state) == digest
+
+    def loose(self):
+        return ()
+
+    def save(self, order, then):
+        file = self._agent.job.carried.file(self._agent, order.step, order.state, order.gathered)
+        self.write(order.step, file, lambda *outcome: then(Saved(*order[:2], *outcome)))
 
     def write(self, step, state, then):
         def finish():
@@ -292,7 +321,7 @@ class Disk:
 
         self.after(self.world.duration(0.3), finish)
 
-    def discard(self, files):
+    def discard(self, files, _needed):
         for file in files:
             self._referee.discarded(file)
             self._keeper.discarded(file)

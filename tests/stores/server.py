@@ -60,7 +60,7 @@ def s3_server(folder):
 
     # This process may hold a client of an earlier server.
     s3fs.S3FileSystem.clear_instance_cache()
-    stores._client.cache_clear()
+    stores._clients.clear()
     with ExitStack() as stack:
         roles = "master", "volume", "filer", "s3"
         flags = [f"{role}.port{kind}" for role in roles for kind in ("", ".grpc")]

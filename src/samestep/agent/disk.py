@@ -5,6 +5,7 @@ names another, the agent ends with a `UsageError`.
 """
 
 import asyncio
+import errno
 import logging
 import os
 import threading
@@ -14,14 +15,19 @@ from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
+from samestep.agent.block_reads import BlockRead, BlockReads
 from samestep.agent.read_back import find_folder
 from samestep.agent.shelf import Shelf
+from samestep.core.blocks import Block
 from samestep.core.entries import Policy, Run
 from samestep.core.errors import DataError
+from samestep.core.listing import LOOSE, Listing
 from samestep.core.messages.agents import ExitOrder
-from samestep.protocol.ports import Gathered
+from samestep.core.messages.saving import Join, Saved
+from samestep.protocol.ports import SaveOrder
 from samestep.protocol.unsaved import write_limit_s
-from samestep.state.checkpoint_file import parts_of
+from samestep.state.checkpoint_file import cut, is_saved_as
+from samestep.storage.checkpoint_writer import ShareWriter
 from samestep.storage.checkpoints import FOLDER, Checkpoints
 from samestep.storage.claims import FolderClaim, claim_shared
 from samestep.system.atomic import write_durably
@@ -29,7 +35,7 @@ from samestep.system.effort import bytes_moved
 from samestep.system.event_loop import SerialThread
 from samestep.system.lock import is_locked
 from samestep.system.paths import Location
-from samestep.transport.memory import Bytes, allocate
+from samestep.transport.memory import Bytes
 
 log = logging.getLogger(__name__)
 Outcome = TypeVar("Outcome")
@@ -61,11 +67,19 @@ class BackgroundDisk:
         self._thread = SerialThread("checkpoints")
         self._old_drafts: dict[Location, int] = {}  # Nobody is still writing these.
         self._leaving: set[tuple[int, int]] = set()
-        self._queued: list[tuple[Bytes, Gathered]] = []
+        self._queued: list[SaveOrder] = []
+        self._writer, self._saving_bytes = ShareWriter(), 0
+        self._reads: dict[tuple[int, int], BlockReads] = {}
+        self._loose: set[int] = set()
+        self._sweeps = False  # Whether it has been a writer of blocks. A few such are enough.
         self.copying = 0  # The size of the earlier checkpoint that is on its way to be shared.
         self._shares = self._has_shared = self._is_closed = False
         self._timer = loop.call_later(_LOOK_EVERY_S, self._look)
         self._first_look = self._do(self._note_old_drafts, lambda _: None)
+
+    @property
+    def is_shared(self) -> bool:
+        return self._shared is not None
 
     @property
     def trouble(self) -> str:
@@ -126,45 +140,93 @@ class BackgroundDisk:
     def load(self, step: int, digest: int, then: Callable[[Bytes | None], None]) -> None:
         self._shelf.load((step, digest), then)
 
-    def save(
-        self, step: int, state: Bytes, gathered: Gathered, then: Callable[[int, str], None]
+    def listing(self, step: int, digest: int, then: Callable[[Listing | None], None]) -> None:
+        self._shelf.read((step, digest), lambda store: store.open(step, digest).listing, then)
+
+    def get(
+        self,
+        step: int,
+        digest: int,
+        block: Block,
+        offset: int,
+        into: Bytes,
+        then: Callable[[bool], None],
     ) -> None:
+        self._reads = {file: each for file, each in self._reads.items() if not each.is_over}
+        if (step, digest) not in self._reads:
+            self._reads[step, digest] = BlockReads(self._shelf, (step, digest))
+        self._reads[step, digest].add(BlockRead(block, offset, into, then))
+
+    def save(self, order: SaveOrder, then: Callable[[Saved], None]) -> None:
         """Drops any earlier save that has yet to begin, so states cannot pile up on a slow disk."""
         self._queued.clear()
-        self._queued = queued = [(state, gathered)]
+        self._queued = queued = [order]
 
-        def work() -> tuple[int, str]:
+        def work() -> Saved | None:
             try:
                 taken = queued.pop()
             except IndexError:
-                return 0, "a later checkpoint displaced it"
-            try:
-                self._make_claims()
-                self._share_own()
+                raise DataError("a later checkpoint displaced it") from None
+            parts, is_writer = cut(taken), taken.gathered is not None
+            if not (is_writer or parts.tensors or taken.pieces):
+                return None
+            self._make_claims()
+            self._share_own()
+            self._sweeps |= is_writer and not parts.whole
+            if is_writer:
                 with suppress(DataError):
-                    self._remove_abandoned_drafts(step)
-                digest = self._shelf.checkpoints.save(step, *parts_of(*taken), job=self.job)
+                    self._remove_abandoned_drafts(taken.step)
+            return self._writer.save(self._shelf.checkpoints, taken, parts, job=self.job)
+
+        blobs = (x for blob in (order.gathered.blobs if order.gathered else ()) for x in blob)
+        self._saving_bytes = sum(map(len, (order.state, *blobs, *order.pieces.values())))
+        self._write(order.view, order.step, work, then)
+
+    def join(self, join: Join, then: Callable[[Saved], None]) -> None:
+        def work() -> Saved:
+            self._make_claims()
+            return self._writer.join(self._shelf.checkpoints, join, job=self.job)
+
+        self._write(join.view, join.step, work, then)
+
+    def _write(
+        self, view: int, step: int, write: Callable[[], Saved | None], then: Callable[[Saved], None]
+    ) -> None:
+        def work() -> Saved | None:
+            try:
+                if (saved := write()) and saved.digest:
+                    self._shelf.saved((step, saved.digest))
+                return saved
             except DataError as error:
                 log.warning("the checkpoint of step %d was not saved here: %s", step, error)
-                return 0, str(error)
-            self._shelf.saved((step, digest))
-            return digest, ""
+                is_full = getattr(error.__cause__, "errno", 0) in (errno.ENOSPC, errno.EDQUOT)
+                return Saved(view, step, 0, str(error) + ". Make room there" * is_full)
 
-        def ended(outcome: tuple[int, str]) -> None:
+        def ended(saved: Saved | None) -> None:
             hung.cancel()
-            then(*outcome)
+            if saved is not None:
+                then(saved)
+                if self._sweeps and not saved.share:
+                    self._do(self._find_loose, lambda _: None)
 
-        limit_s = write_limit_s(len(state) + sum(len(x) for blob in gathered.blobs for x in blob))
+        limit_s = write_limit_s(self._saving_bytes)
         silence = f"{self._shared or self._own} has not answered for {limit_s:,.0f} s"
-        hung = self._loop.call_later(limit_s, then, 0, silence)
+        hung = self._loop.call_later(limit_s, then, Saved(view, step, 0, silence))
         self._do(work, ended)
 
-    def discard(self, files: Sequence[tuple[int, int]]) -> None:
+    def is_saved_as(self, state: Bytes, digest: int) -> bool:
+        return is_saved_as(state, digest)
+
+    def loose(self) -> Sequence[int]:
+        return sorted(step for step in self._loose if (step, LOOSE) not in self._leaving)
+
+    def discard(self, files: Sequence[tuple[int, int]], needed: Sequence[tuple[int, int]]) -> None:
         def work() -> None:
+            self._loose = self._loose - {step for step, digest in fresh if digest == LOOSE}
             with suppress(DataError):
                 self._make_claims()
                 self._shelf.hidden = self._shelf.hidden | self._shelf.checkpoints.discard(
-                    fresh, job=self.job
+                    fresh, job=self.job, needed=needed, shared=self._shared
                 )
 
         if self.admitted and (fresh := set(files) - self._leaving):
@@ -181,7 +243,7 @@ class BackgroundDisk:
 
     def bytes_moved(self) -> int:
         """How much it has read from files and written to them."""
-        return bytes_moved(f"self/task/{self._thread.id}")
+        return bytes_moved(f"self/task/{self._thread.id}") + self._shelf.checkpoints.traffic.moved
 
     @property
     def upload_s(self) -> float:
@@ -215,9 +277,10 @@ class BackgroundDisk:
             for step, digest in reversed(known.only_in_later_folders(job=self.job)):
                 if known.sound_copy(step, digest):
                     self._make_claims()
-                    state = known.load(step, digest, allocate)
-                    self.copying = len(state)
-                    self._shelf.checkpoints.save(step, state, job=self.job)
+                    self.copying = known.open(step, digest).size
+                    store = self._shelf.checkpoints
+                    for problem in store.fetch([(step, digest)], known, job=self.job).values():
+                        raise problem
             self._has_shared = True
         except DataError as error:
             log.warning("an earlier checkpoint is not yet in the shared folder: %s", error)
@@ -235,6 +298,12 @@ class BackgroundDisk:
     def _note_old_drafts(self) -> None:
         with suppress(DataError):
             self._old_drafts = self._shelf.checkpoints.drafts()
+        self._find_loose()
+
+    def _find_loose(self) -> None:
+        store = self._shelf.checkpoints if self._sweeps else Checkpoints([self._own])
+        with suppress(DataError):
+            self._loose = store.loose(job=self.job) - {0}
 
     def _remove_abandoned_drafts(self, step: int) -> None:
         """Deletes half-written files, except new ones of this step, which a peer may be writing."""

@@ -5,25 +5,29 @@ hangs, is withdrawn for a time, and the leader is told why, so that it takes no 
 """
 
 import logging
-from asyncio import AbstractEventLoop, Future
+from asyncio import AbstractEventLoop, Future, TimerHandle
 from collections import Counter
 from collections.abc import Callable
+from typing import TypeVar
 
 from samestep.core.errors import DataError
-from samestep.storage.checkpoints import Checkpoints, Unreadable
+from samestep.storage.checkpoints import Checkpoints
+from samestep.storage.traffic import Traffic, Unreadable
 from samestep.system.event_loop import on_a_thread
 from samestep.transport.memory import Bytes, allocate
 
 log = logging.getLogger(__name__)
 File = tuple[int, int]
+Value = TypeVar("Value")
 _FIRST_PAUSE_S = 5.0
+_LOOKS = 16  # At the progress of a read, within the time that it may go without any.
 
 
 class Shelf:
     def __init__(
         self, loop: AbstractEventLoop, checkpoints: Checkpoints, patience_s: float
     ) -> None:
-        """`patience_s` is how long a read may take, until one has been seen to need longer."""
+        """`patience_s` is how long a read may go without progress, until one has needed longer."""
         self.checkpoints = checkpoints
         self.hidden: set[File] = set()  # Files that are damaged or cannot be deleted.
         self._loop, self._patience_s = loop, patience_s
@@ -59,40 +63,61 @@ class Shelf:
             self._unlisted, self._listed = str(error), set(self._saved)
 
     def load(self, file: File, then: Callable[[Bytes | None], None]) -> None:
-        """Each read has its own thread, so that none waits behind one that hangs."""
-        began_at = self._loop.time()
-        is_late = False
+        self.read(file, lambda store: store.load(*file, allocate), then)
 
-        def read() -> Bytes:
+    def read(
+        self,
+        file: File,
+        work: Callable[[Checkpoints], Value],
+        then: Callable[[Value | None], None],
+        store: Checkpoints | None = None,
+    ) -> None:
+        """Each read has its own thread, so that none waits behind one that hangs.
+
+        Reads that are given the same `store`, from `watched`, count as one in their progress.
+        """
+        store = store or self.watched()
+        traffic, moved_at = store.traffic, self._loop.time()
+        moved, is_late = traffic.moved, False
+        timer: TimerHandle
+
+        def read() -> Value:
             try:
-                return self.checkpoints.load(*file, allocate)
+                return work(store)
             except DataError:
                 self.look()
                 raise
 
-        def give_up() -> None:
-            nonlocal is_late
-            is_late = True
-            self._withdraw(file, f"reading the checkpoint of step {file[0]} hangs")
-            then(None)
-
-        def ended(reading: Future[Bytes]) -> None:
-            timer.cancel()
-            self._withdrawn.pop(file, None)
-            state = self._outcome(file, reading)
-            if is_late:
-                self._patience_s = max(self._patience_s, 2 * (self._loop.time() - began_at))
+        def watch() -> None:
+            nonlocal is_late, moved, moved_at, timer
+            if traffic.moved != moved:
+                moved, moved_at = traffic.moved, self._loop.time()
+            if is_late := self._loop.time() - moved_at >= self._patience_s:
+                self._withdraw(file, f"reading the checkpoint of step {file[0]} hangs")
+                then(None)
             else:
-                then(state)
+                timer = self._loop.call_later(self._patience_s / _LOOKS, watch)
 
-        timer = self._loop.call_later(self._patience_s, give_up)
+        def ended(reading: Future[Value]) -> None:
+            timer.cancel()
+            if is_late:
+                self._withdrawn.pop(file, None)
+                self._patience_s = max(self._patience_s, 2 * (self._loop.time() - moved_at))
+            value = self._outcome(file, reading)
+            if not is_late:
+                then(value)
+
+        timer = self._loop.call_later(self._patience_s / _LOOKS, watch)
         on_a_thread(read).add_done_callback(ended)
 
-    def _outcome(self, file: File, reading: Future[Bytes]) -> Bytes | None:
+    def watched(self) -> Checkpoints:
+        return Checkpoints(self.checkpoints.folders, Traffic(self._patience_s / _LOOKS))
+
+    def _outcome(self, file: File, reading: Future[Value]) -> Value | None:
         try:
             return reading.result()
         except Unreadable as error:
-            if file in self._listed:
+            if file in self._listed and file not in self._withdrawn:
                 # Its return ends a replay from an older one, so the pauses must grow.
                 pause_s = _FIRST_PAUSE_S * 2 ** self._failures[file]
                 self._failures[file] += 1

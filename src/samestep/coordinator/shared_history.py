@@ -25,9 +25,10 @@ from samestep.core.os_text import storable
 from samestep.protocol import unsaved
 from samestep.protocol.history import History
 from samestep.storage import adoption, tokens
-from samestep.storage.checkpoints import Checkpoints, Unreadable
+from samestep.storage.checkpoints import Checkpoints
 from samestep.storage.claims import FolderClaim, claim_shared, require_unclaimed
 from samestep.storage.tenancy import RENEW_S, Tenancy
+from samestep.storage.traffic import Unreadable
 from samestep.system.event_loop import on_a_thread
 from samestep.system.paths import Location, is_url, locate
 from samestep.system.patience import PATIENCE_S

@@ -23,7 +23,7 @@ from samestep.core.order.order import Order
 from samestep.core.reduce.spec import spell
 from samestep.postmortem.ledger_reader import LedgerReader
 from samestep.protocol.history import History
-from samestep.storage.checkpoints import Checkpoints, file_digest
+from samestep.storage.checkpoints import Checkpoints
 
 ENUMERATED_RECORDS = 1 << 24
 """The latest epochs are checked record by record, for up to this many records in all."""
@@ -92,8 +92,7 @@ def check_checkpoints(
         named = history.checkpoints.get(step)
         for path in paths if named and (step, digest) in named.files else ():
             with trying_to(f"read {path}"), suppress(FileNotFoundError):  # It was just pruned.
-                if file_digest(path) != digest:
-                    raise DataError(f"{path} does not have the digest that the ledger names")
+                store.check(path)
                 sound.append(step)
     found = f"every file of steps [{spell(sound)}] has the digest that the ledger names"
     found = found if sound else "no file was found"

@@ -185,5 +185,6 @@ def _copy_checkpoint(
             f"the job stopped before step {step} with its ranks in different train or eval modes, "
             f"so a fork would not know which to train in. Fork it --at {step - 1}"
         )
-    Checkpoints([folder]).save(step, _load(store, file), job=job)
+    for problem in Checkpoints([folder]).fetch([file], store, job=job).values():
+        raise problem
     return replace(named, digest=file[1], other_digests=(), time=time.time())

@@ -242,7 +242,10 @@ def _link_checkpoints(store: Checkpoints, scratch: Path, *, below: int, latest: 
         if path := store.sound_copy(step, digest):
             linked.append(step)
             if isinstance(path, Url):
-                (scratch / path.name).write_bytes(path.read_bytes())
+                for problem in (
+                    Checkpoints([scratch]).fetch([(step, digest)], store, job=0).values()
+                ):
+                    raise problem
                 break
-            (scratch / path.name).symlink_to(path)
+            store.link(path, scratch)
     return max((step for step in linked if step <= latest), default=0)

@@ -5,7 +5,7 @@ there it is the index among the others, the *contributors*.
 """
 
 from collections.abc import Collection
-from itertools import accumulate
+from itertools import accumulate, chain, islice, zip_longest
 
 from msgspec.structs import replace
 
@@ -17,6 +17,7 @@ from samestep.protocol.shared_slots import shared_slots
 
 VOTE_FAN_IN = 32
 CHECKPOINT_COPIES = 3
+MOST_SHARES = 64  # Each further machine is one more that can spoil the checkpoint.
 
 
 def contributors(view: View, following: Collection[int]) -> tuple[Machine, ...]:
@@ -42,7 +43,15 @@ def vote_heads(view: View) -> tuple[Machine, ...]:
 
 
 def checkpoint_writers(view: View) -> tuple[Machine, ...]:
-    return view.machines[:CHECKPOINT_COPIES]
+    return checkpoint_sharers(view)[:CHECKPOINT_COPIES]
+
+
+def checkpoint_sharers(view: View) -> tuple[Machine, ...]:
+    """The first machine of each zone, then the second of each, and so on."""
+    zones: dict[str, list[Machine]] = {}
+    for machine in view.machines:
+        zones.setdefault(machine.zone, []).append(machine)
+    return tuple(islice(filter(None, chain(*zip_longest(*zones.values()))), MOST_SHARES))
 
 
 def may_leave_one(view: View) -> bool:

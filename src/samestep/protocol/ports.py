@@ -8,9 +8,12 @@ returned.
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import NamedTuple, Protocol, TypeVar
 
+from samestep.core.blocks import Block
 from samestep.core.entries import Entry, Machine, Run, View
+from samestep.core.listing import ALL, Listing
 from samestep.core.messages.agents import Directive, ExitOrder, FromLeader, ToLeader
 from samestep.core.messages.peers import FromPeer
+from samestep.core.messages.saving import Join, Saved
 from samestep.core.messages.workers import ToWorker
 from samestep.core.reduce.combine import Bytes
 from samestep.protocol.member.plans import Parts, Plan
@@ -129,7 +132,22 @@ class Gathered(NamedTuple):
     modes: str | None = None  # Those of the highest rank that gave its own. See `CarriedBytes`.
 
 
+class SaveOrder(NamedTuple):
+    view: int
+    step: int
+    state: Bytes  # A snapshot, or its header and this share.
+    gathered: Gathered | None = Gathered()  # None unless this machine is one of the writers.
+    share: tuple[int, int] = ALL
+    base: tuple[int, int] | None = None  # See `SavePlan`.
+    pieces: Mapping[int, Bytes] = {}  # By number, those of a sharded state that it is to write.
+    piece_count: int = 0
+
+
 class Disk(Protocol):
+    @property
+    def is_shared(self) -> bool:
+        """Whether it writes to the job's shared folder."""
+
     @property
     def job(self) -> int:
         """The job that this agent's folder belongs to, or 0 if it is free."""
@@ -158,13 +176,40 @@ class Disk(Protocol):
     def load(self, step: int, digest: int, then: Callable[[Bytes | None], None]) -> None:
         """Calls `then` with the state, or None for a damaged file, which `files` then omits."""
 
-    def save(
-        self, step: int, state: Bytes, gathered: Gathered, then: Callable[[int, str], None]
-    ) -> None:
-        """Calls `then` with the digest and error of `Saved`, once the file is synced."""
+    def listing(self, step: int, digest: int, then: Callable[[Listing | None], None]) -> None:
+        """Like `load`, for the names of the blocks. A file that holds its blocks is read whole."""
 
-    def discard(self, files: Sequence[tuple[int, int]]) -> None:
-        """Deletes these checkpoints. It may be asked again until `files` no longer lists them."""
+    def get(
+        self,
+        step: int,
+        digest: int,
+        block: Block,
+        offset: int,
+        into: Bytes,
+        then: Callable[[bool], None],
+    ) -> None:
+        """Reads and checks the block at `offset` of the listing's blocks. It fails as `load` does.
+
+        A read that has failed never writes to `into` later.
+        """
+
+    def save(self, order: SaveOrder, then: Callable[[Saved], None]) -> None:
+        """Calls `then` once this machine's part is durable, unless it turns out to have none."""
+
+    def join(self, join: Join, then: Callable[[Saved], None]) -> None:
+        """Completes the checkpoint of the last `save`."""
+
+    def is_saved_as(self, state: Bytes, digest: int) -> bool:
+        """Whether a checkpoint of this first state has that digest. Any thread may call this."""
+
+    def loose(self) -> Sequence[int]:
+        """See `Heartbeat`."""
+
+    def discard(self, files: Sequence[tuple[int, int]], needed: Sequence[tuple[int, int]]) -> None:
+        """Deletes these checkpoints, and those of their steps' blocks that no other names.
+
+        It may be asked again until `files` and `loose` no longer list them.
+        """
 
 
 class MemberPort(Protocol):

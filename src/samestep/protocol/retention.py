@@ -26,6 +26,11 @@ class Retention:
         known = self.kept.get(file[0])
         return bool(known and file in known.files) or self._released_by.get(file, -1) >= entries
 
+    def needed(self, *, entries: int) -> set[File]:
+        """All that it `needs`."""
+        released = {file for file, index in self._released_by.items() if index >= entries}
+        return released.union(*(each.files for each in self.kept.values()))
+
     def add(self, index: int, checkpoint: Checkpoint) -> None:
         if checkpoint.step in self.kept:
             self._release(index, checkpoint.step)

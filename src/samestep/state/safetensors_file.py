@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from samestep.core.errors import DataError, UsageError
+from samestep.core.listing import ALL, share_of
 from samestep.state.bulk import copy_all
 
 DTYPE_NAMES: dict[np.dtype[Any], str] = {
@@ -44,8 +45,12 @@ def write(
     metadata: Mapping[str, str],
     allocate: Callable[[int], NDArray[np.uint8]],
     copy: Callable[[Pairs], None] = copy_all,
+    share: tuple[int, int] = ALL,
 ) -> NDArray[np.uint8]:
-    """Writes the file into the buffer from one call of `allocate`, and sets all of its bytes."""
+    """Writes the file into the buffer from one call of `allocate`, and sets all of its bytes.
+
+    With `share`, only that share's blocks follow the header.
+    """
     # The format allows no gaps, so only widest-first keeps every array aligned.
     names = sorted(arrays, key=lambda name: -arrays[name].itemsize)
     entries: dict[str, Any] = {METADATA: dict(metadata)}
@@ -59,11 +64,41 @@ def write(
             "data_offsets": (start, end),
         }
     prefix = head_of(entries)
-    buffer = allocate(len(prefix) + end)
+    spans, own = share_of([arrays[name].nbytes for name in names], share)
+    low, high = (spans[own[0]].start, spans[own[-1]].stop) if own else (0, 0)
+    buffer = allocate(len(prefix) + high - low)
     buffer[: len(prefix)] = np.frombuffer(prefix, np.uint8)
-    data = buffer[len(prefix) :]
-    copy([(_view(data, entries[name]), arrays[name]) for name in names])
+    data, pairs = buffer[len(prefix) :], []
+    for name in names:
+        array, (start, end) = arrays[name], entries[name]["data_offsets"]
+        if (first := max(start, low)) < (last := min(end, high)):
+            target = data[first - low : last - low].view(array.dtype)
+            pairs += _run_of(array, (first - start) // array.itemsize, target)
+    copy(pairs)
     return buffer
+
+
+def _run_of(source: NDArray[Any], first: int, target: NDArray[Any]) -> Pairs:
+    """What copies elements from `first` on, in C order, to a flat target, whatever the strides."""
+    if target.size == source.size:
+        return [(target.reshape(source.shape), source)]
+    if not target.size:
+        return []
+    width = source.size // len(source)
+    row, column = divmod(first, width)
+    if column or target.size < width:
+        size = min(width - column, target.size)
+        pairs = _run_of(source[row], column, target[:size])
+    else:
+        size = target.size // width * width
+        pairs = _run_of(source[row : row + size // width], 0, target[:size])
+    return pairs + _run_of(source, first + size, target[size:])
+
+
+def sizes_in(entries: Mapping[str, Any]) -> list[int]:
+    """The bytes of each tensor of a header, in the file's order."""
+    offsets = sorted(each["data_offsets"] for name, each in entries.items() if name != METADATA)
+    return [end - start for start, end in offsets]
 
 
 def head_of(entries: Mapping[str, Any]) -> bytes:

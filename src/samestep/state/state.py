@@ -19,6 +19,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from samestep.core.errors import DataError, UsageError
+from samestep.core.listing import ALL
 from samestep.core.past import FirstFile, Past
 from samestep.device import cuda
 from samestep.device.arrays import on_device
@@ -152,7 +153,10 @@ class State:
         return json.dumps(modes, separators=(",", ":")) if modes else ""
 
     def snapshot(
-        self, allocate: Callable[[int], NDArray[np.uint8]], links: str = ""
+        self,
+        allocate: Callable[[int], NDArray[np.uint8]],
+        links: str = "",
+        share: tuple[int, int] = ALL,
     ) -> NDArray[np.uint8]:
         """Writes the state as a safetensors file, into the buffer from one call of `allocate`."""
         tree, flat = self._flatten()
@@ -179,7 +183,7 @@ class State:
                 metadata[key] = json.dumps(value, separators=(",", ":"))
         metadata |= {LINKS: links} if links else {}
         arrays = {name: array for name, array in flat.arrays.items() if name not in repeated}
-        return safetensors_file.write(arrays, metadata, allocate)
+        return safetensors_file.write(arrays, metadata, allocate, share=share)
 
     def restore(self, buffer: Any) -> None:
         """Loads the snapshot in `buffer` into the state, in place, and keeps no reference to it."""

@@ -1,39 +1,45 @@
 """Checkpoint files. Each names its step, digest and job, and appears whole or not at all.
 
-A file is trusted only if its bytes hash to the digest that the ledger names.
+A file is trusted only if its bytes hash to the digest that the ledger names. It holds a small
+state, or lists the blocks of a large one, which were all durable before it was written.
 """
 
+import logging
 import re
 from collections.abc import Callable, Collection, Sequence
 from contextlib import suppress
+from functools import partial
+from pathlib import Path
 
 import numpy as np
-from numpy.typing import NDArray
 
+from samestep.core.blocks import Block
 from samestep.core.errors import DataError, trying_to
-from samestep.core.reduce.arithmetic import checksum
+from samestep.core.listing import LOOSE, Listing, is_listing, listing_in
+from samestep.core.reduce.combine import Bytes
+from samestep.protocol.retention import File
+from samestep.state.safetensors_file import METADATA
+from samestep.storage.block_files import BLOCKS, BlockFile, BlockFiles
+from samestep.storage.checkpoint_reader import (
+    CheckpointFile,
+    CheckpointReader,
+    checksum_of_parts,
+    first_sound,
+)
+from samestep.storage.traffic import Traffic, files_in
 from samestep.system.atomic import write_durably
 from samestep.system.paths import Location
 
+log = logging.getLogger(__name__)
 FOLDER = "checkpoints"
 """Where checkpoints lie inside an agent's own folder."""
 
-_PIECE_BYTES = 1 << 20
 # Version 0.2 put no job's id in a name, and put `.fork` in that of a fork's first checkpoint.
 _NAME = re.compile(r"step-(\d+)-([0-9a-f]{16})(?:\.([0-9a-f]{16})|\.fork)?\.safetensors")
 
 
-class Unreadable(DataError):
-    """A disk gave an error, so a checkpoint may be there, and sound."""
-
-
-def file_digest(path: Location) -> int:
-    """Reads a piece at a time, so the state need not fit in memory. Raises OSError."""
-    digest = offset = 0
-    with path.open("rb") as file:
-        while piece := file.read(_PIECE_BYTES):
-            digest, offset = digest + checksum(piece, offset), offset + len(piece)
-    return digest % 2**64
+class _NotWritten(Exception):
+    """A copy has failed on the side that writes. The `DataError` is its argument."""
 
 
 class Checkpoints:
@@ -42,116 +48,248 @@ class Checkpoints:
     A folder that is missing is empty, and any other error of a listing raises `Unreadable`.
     """
 
-    def __init__(self, folders: Sequence[Location]) -> None:
-        self._folders = folders
+    def __init__(self, folders: Sequence[Location], traffic: Traffic | None = None) -> None:
+        self.folders, self.traffic = folders, traffic or Traffic()
 
-    def paths(self) -> dict[tuple[int, int], list[Location]]:
+    def paths(self) -> dict[File, list[Location]]:
         """The copies of each checkpoint, by step and digest."""
-        found: dict[tuple[int, int], list[Location]] = {}
+        found: dict[File, list[Location]] = {}
         for path in self._listing():
             if match := _NAME.fullmatch(path.name):
                 found.setdefault(_key(match), []).append(path)
         return found
 
+    # Reading.
+
+    def open(self, step: int, digest: int, listing: Listing | None = None) -> CheckpointReader:
+        """Without `listing`, it reads all of a file that holds its blocks. Raises `DataError`."""
+        return first_sound(
+            self.paths().get((step, digest), ()),
+            partial(self._open, listing=listing),
+            self._absent(step),
+        )
+
+    def load(self, step: int, digest: int, allocate: Callable[[int], Bytes]) -> Bytes:
+        """The whole state, from undamaged copies. Raises `DataError` if there are none."""
+
+        def read(path: Location) -> Bytes | None:
+            data = CheckpointFile(path, digest, self.traffic).content(allocate)
+            if data is not None and is_listing(data):
+                reader = self._reader(path, listing_in(data.tobytes()), None)
+                reader.read(data := allocate(reader.size))
+            return data
+
+        return first_sound(self.paths().get((step, digest), ()), read, self._absent(step))
+
+    def check(self, path: Location) -> None:
+        """Reads a copy, and its blocks in that same folder. Raises `DataError` or OSError."""
+        reader = Checkpoints([path.parent], self.traffic)._open(path)
+        if reader is None:
+            raise DataError(f"{path} does not have the digest that the ledger names")
+        try:
+            if reader.holder is None:
+                reader.visit()
+        except DataError:
+            path.stat()  # A checkpoint that has just been pruned is not damaged.
+            raise
+
     def sound_copy(self, step: int, digest: int) -> Location | None:
         for path in self.paths().get((step, digest), ()):
-            with suppress(OSError):
-                if file_digest(path) == digest:
-                    return path
+            with suppress(OSError, DataError):
+                self.check(path)
+                return path
         return None
 
-    def save(self, step: int, *parts: NDArray[np.uint8], job: int) -> int:
-        digest = _digest(parts)
-        path = self._folders[0] / f"step-{step:09d}-{digest:016x}.{job:016x}.safetensors"
+    # Writing.
+
+    def save(self, step: int, *parts: Bytes, job: int) -> int:
+        digest = checksum_of_parts(parts)
+        path = self._path((step, digest), job)
         with trying_to(f"write {path}"):
             write_durably(path, *(part.data for part in parts))
         return digest
 
-    def load(
-        self, step: int, digest: int, allocate: Callable[[int], NDArray[np.uint8]]
-    ) -> NDArray[np.uint8]:
-        """Reads the first undamaged copy. Raises `DataError` if there is none."""
-        problem = DataError(f"there is no checkpoint of step {step} in {self._folders[0]}")
-        for path in self.paths().get((step, digest), ()):
-            try:
-                with path.open("rb") as file:
-                    state = allocate(path.stat().st_size)
-                    file.readinto(state.data)
-            except OSError as error:
-                if not isinstance(error, FileNotFoundError):
-                    problem = Unreadable(f"cannot read {path}: {error.strerror}")
-                continue
-            if checksum(state) == digest:
-                return state
-            if not isinstance(problem, Unreadable):
-                problem = DataError(f"{path} is damaged")
-        raise problem
+    def put(
+        self, step: int, parts: Sequence[Sequence[Bytes]], *, job: int, base: File | None = None
+    ) -> tuple[Block, ...]:
+        """Stores blocks. `base` is an earlier checkpoint, which stays until this one counts."""
+        kept: Collection[Block] = ()
+        if base and parts:
+            assert base[0] < step
+            kept = self._named_by(self._path(base, job), base) or ()
+        return self._blocks.put(parts, step=step, job=job, kept=kept)
 
-    def only_in_later_folders(self, *, job: int) -> list[tuple[int, int]]:
+    def publish(self, step: int, listing: Listing, *, job: int) -> int:
+        self._blocks.require(listing.blocks, step=step, job=job)
+        return self.save(step, np.frombuffer(listing.file(), np.uint8), job=job)
+
+    # Copying.
+
+    def only_in_later_folders(self, *, job: int) -> list[File]:
         """This job's checkpoints that the first folder lacks."""
-        first = Checkpoints(self._folders[:1]).paths()
-        matches = (_NAME.fullmatch(path.name) for path in Checkpoints(self._folders[1:])._listing())
+        first = Checkpoints(self.folders[:1]).paths()
+        matches = (_NAME.fullmatch(path.name) for path in Checkpoints(self.folders[1:])._listing())
         return sorted({_key(each) for each in matches if each and _is_of(each, job)} - first.keys())
 
     def fetch(
-        self, files: Collection[tuple[int, int]], source: "Checkpoints", *, job: int
-    ) -> dict[tuple[int, int], DataError]:
+        self, files: Collection[File], source: "Checkpoints", *, job: int
+    ) -> dict[File, DataError]:
         """Copies the files from `source`, which is only read. Returns why it did not give some."""
         problems = {}
         for file in sorted(files):
             try:
-                state = source.load(*file, lambda size: np.empty(size, np.uint8))
+                finish = self._fetch(file, source, job)
+            except _NotWritten as failure:
+                raise failure.args[0] from failure.args[0].__cause__
             except DataError as error:
                 problems[file] = error
             else:
-                self.save(file[0], state, job=job)
+                finish()
         return problems
 
-    def discard(self, files: Collection[tuple[int, int]], *, job: int) -> set[tuple[int, int]]:
-        """Removes these checkpoints, unless they are another job's. Returns those that stay."""
-        for path in self._listing():
-            match = _NAME.fullmatch(path.name)
-            if match and _key(match) in files and _is_of(match, job):
-                with suppress(OSError):
-                    path.unlink()
+    def _fetch(self, file: File, source: "Checkpoints", job: int) -> Callable[[], int]:
+        """Does all the reading. What it returns writes the checkpoint's own file."""
+        step, blocks = file[0], self._blocks
+
+        def read(path: Location) -> Bytes | None:
+            return CheckpointFile(path, file[1], source.traffic).content()
+
+        def write(block: Block, data: Bytes) -> None:
+            try:
+                blocks.write(blocks.path(block, step, job), data)
+            except DataError as error:
+                raise _NotWritten(error) from None
+
+        content = first_sound(source.paths().get(file, ()), read, source._absent(step))
+        if is_listing(content):
+            source.open(*file).visit(write)
+            blocks.sync()
+        return partial(self.save, step, content, job=job)
+
+    def link(self, path: Path, scratch: Path) -> None:
+        """Makes a copy appear in `scratch`, where deleting it does no harm."""
+        (scratch / path.name).symlink_to(path)
+        wanted = {each.digest for each in self._named_by(path, _key(_name(path))) or ()}
+        for file in BlockFiles(path.parent, self.traffic).all() if wanted else ():
+            if file.digest in wanted:
+                (scratch / BLOCKS).mkdir(exist_ok=True)
+                with suppress(FileExistsError):
+                    (scratch / BLOCKS / file.path.name).symlink_to(str(file.path))
+
+    # Deleting.
+
+    def discard(
+        self,
+        files: Collection[File],
+        *,
+        job: int,
+        needed: Collection[File] = (),
+        shared: Location | None = None,
+    ) -> set[File]:
+        """Removes these checkpoints, unless they are another job's. Returns those that stay.
+
+        The blocks that their steps wrote go too, unless a checkpoint that is there, or one of the
+        `needed`, may name them. The folder `shared` is meant to have all of those.
+        """
+        for folder in self.folders:
+            here = Checkpoints([folder], self.traffic)
+            steps = {step for step, digest in files if digest == LOOSE}
+            for path in here._listing():
+                match = _NAME.fullmatch(path.name)
+                if match and _key(match) in files and _is_of(match, job):
+                    try:
+                        path.unlink(missing_ok=True)
+                        steps.add(int(match[1]))
+                    except OSError as error:
+                        log.warning("cannot delete the old checkpoint %s: %s", path, error.strerror)
+            if steps:
+                written = [x for x in here._blocks.all() if x.job == job and x.step in steps]
+                here._blocks.remove(here._unnamed(written, needed, has_all=folder == shared))
         return self.paths().keys() & files
+
+    def loose(self, *, job: int) -> set[int]:
+        """The steps that wrote blocks which no checkpoint names, or none as yet."""
+        steps: set[int] = set()
+        for here in (Checkpoints([folder], self.traffic) for folder in self.folders):
+            listed = {step for step, _ in here.paths()}
+            written = [x for x in here._blocks.all() if x.job == job and x.step not in listed]
+            steps.update(each.step for each in here._unnamed(written, (), has_all=False))
+        return steps
+
+    def _unnamed(
+        self, blocks: list[BlockFile], needed: Collection[File], *, has_all: bool
+    ) -> list[BlockFile]:
+        """Those that no checkpoint can name. One that cannot be read may name any up to its step.
+
+        A needed file is asked for by name, since a folder's list may be out of date.
+        """
+        if not blocks:
+            return []
+        paths = self.paths()
+        for file in set(needed) - paths.keys():
+            if has_all:
+                paths[file] = [self._path(file, blocks[0].job)]
+        absent = {step for step, _ in set(needed) - paths.keys()}
+        blocks = [each for each in blocks if each.step not in absent]
+        for file in sorted(paths, reverse=True):
+            if any(each.step <= file[0] for each in blocks):
+                named = self._named_by(paths[file][0], file)
+                digests = {x.digest for x in (blocks if named is None else named)}
+                blocks = [x for x in blocks if x.step > file[0] or x.digest not in digests]
+        return blocks
 
     def drafts(self) -> dict[Location, int]:
         """The files that are being written, or whose writers were killed, with their steps."""
         found = ((path, _NAME.match(path.name)) for path in self._listing())
-        return {
-            path: int(match[1]) for path, match in found if match and path.name.endswith(".draft")
-        }
+        drafts = {x: int(match[1]) for x, match in found if match and x.name.endswith(".draft")}
+        for folder in self.folders:
+            drafts |= {x.path: x.step for x in BlockFiles(folder, self.traffic).all(drafts=True)}
+        return drafts
+
+    @property
+    def _blocks(self) -> BlockFiles:
+        return BlockFiles(self.folders[0], self.traffic)
+
+    def _named_by(self, path: Location, file: File) -> set[Block] | None:
+        """The block files that a checkpoint needs, or None if that cannot be told."""
+        with suppress(OSError, DataError):
+            opened = CheckpointFile(path, file[1], self.traffic)
+            if not is_listing(beginning := opened.beginning()):
+                return set() if METADATA.encode() in beginning else None
+            if listing := opened.listed():
+                return set(listing.blocks)
+        return None
+
+    def _open(self, path: Location, listing: Listing | None = None) -> CheckpointReader | None:
+        file = CheckpointFile(path, _key(_name(path))[1], self.traffic)
+        holder = None if is_listing(file.beginning()) else path
+        listing = listing or (file.held() if holder else file.listed())
+        return None if listing is None else self._reader(path, listing, holder)
+
+    def _reader(self, path: Location, found: Listing, holder: Location | None) -> CheckpointReader:
+        name, folders = _name(path), list(dict.fromkeys([path.parent, *self.folders]))
+        step, job = int(name[1]), int(name[3] or "0", 16)
+        return CheckpointReader(found, holder, folders, self.traffic, step=step, job=job)
+
+    def _path(self, file: File, job: int) -> Location:
+        return self.folders[0] / f"step-{file[0]:09d}-{file[1]:016x}.{job:016x}.safetensors"
+
+    def _absent(self, step: int) -> str:
+        return f"there is no checkpoint of step {step} in {self.folders[0]}"
 
     def _listing(self) -> list[Location]:
-        paths: list[Location] = []
-        for folder in self._folders:
-            try:
-                paths += (path for path in folder.iterdir() if path.name.startswith("step-"))
-            except (FileNotFoundError, NotADirectoryError):
-                pass
-            except OSError as error:
-                raise Unreadable(f"cannot list {folder}: {error.strerror}") from error
-        return paths
+        return [x for each in self.folders for x in files_in(each) if x.name.startswith("step-")]
 
 
-def _digest(parts: Sequence[NDArray[np.uint8]]) -> int:
-    """The `checksum` of the parts end to end. A word of 8 bytes may lie in several of them."""
-    digest = offset = 0
-    word = b""
-    for part in parts:
-        head = min(-len(word) % 8, len(part))
-        tail = len(part) - (len(part) - head) % 8
-        word += part[:head].tobytes()
-        if len(word) % 8 == 0:
-            digest += checksum(word, offset) + checksum(part[head:tail], offset + len(word))
-            offset, word = offset + len(word) + tail - head, part[tail:].tobytes()
-    return (digest + checksum(word, offset)) % 2**64
+def _name(path: Location) -> re.Match[str]:
+    match = _NAME.fullmatch(path.name)
+    assert match is not None
+    return match
 
 
 def _is_of(name: re.Match[str], job: int) -> bool:
     return name[3] in (None, f"{job:016x}")
 
 
-def _key(name: re.Match[str]) -> tuple[int, int]:
+def _key(name: re.Match[str]) -> File:
     return int(name[1]), int(name[2], 16)

@@ -1,5 +1,6 @@
 """Records who owns a folder, in a small file inside it. Only the first claim counts."""
 
+import errno
 import os
 import time
 
@@ -68,6 +69,13 @@ def create_new(path: Location, content: bytes) -> bool:
         file = path.open("xb", buffering=0)
     except FileExistsError:
         return False
+    except OSError as error:
+        if isinstance(path, Url) and error.errno == errno.ENOSYS:
+            raise UsageError(
+                f"the store of {path.parent} lacks conditional writes (If-None-Match), which keep "
+                f"two jobs out of one folder: {error.strerror}. Use another store, or a folder"
+            ) from None
+        raise
     try:
         with file:
             file.write(content)

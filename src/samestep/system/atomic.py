@@ -25,15 +25,16 @@ def replacing(path: Path, *, hidden: bool = False) -> Iterator[Path]:
     try:
         yield draft
         _sync(draft)
-        draft.replace(path)
+        _rename(draft, path)
     finally:
         draft.unlink(missing_ok=True)
 
 
-def write_durably(path: Path | Url, *parts: bytes | memoryview) -> None:
+def write_durably(path: Path | Url, *parts: bytes | memoryview, with_name: bool = True) -> None:
     """Makes the folder if need be. When this returns, the file survives a power loss.
 
     It syncs a piece at a time, since a commit on the same disk waits for a sync that is under way.
+    Without `with_name`, the caller must call `sync_name`, once for many files.
     """
     if isinstance(path, Url):
         path.write(b"".join(parts))
@@ -47,7 +48,8 @@ def write_durably(path: Path | Url, *parts: bytes | memoryview) -> None:
                     os.fdatasync(file.fileno())
                     synced = file.tell()
                 file.write(part[start : start + _SYNCED_BYTES])
-    sync_name(path)
+    if with_name:
+        sync_name(path)
 
 
 def sync_name(path: Path) -> None:
@@ -59,6 +61,18 @@ def sync_name(path: Path) -> None:
             # Nobody can sync a folder that they may not list, and some file systems sync none.
             if error.errno not in (errno.EACCES, errno.EINVAL, errno.ENOTSUP):
                 raise
+
+
+def _rename(draft: Path, path: Path) -> None:
+    try:
+        draft.replace(path)
+    except OSError as error:
+        if error.errno in (errno.ENOSYS, errno.ENOTSUP):
+            error.strerror = (
+                f"its file system cannot rename a file ({error.strerror}). For a mounted bucket, "
+                "give its URL instead, such as s3://bucket/folder"
+            )
+        raise
 
 
 def _sync(path: Path) -> None:

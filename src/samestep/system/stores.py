@@ -11,7 +11,6 @@ import posixpath
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import cache
 from typing import Any, NamedTuple
 
 from samestep.core.errors import UsageError
@@ -24,7 +23,9 @@ _LASTING = {
     FileExistsError: errno.EEXIST,
     PermissionError: errno.EACCES,
 }
+_RIGHTS = {"ls": "list", "pipe_file": "write", "rm_file": "delete"}
 _REQUEST_BYTES = 32 << 20
+_clients: dict[tuple[str, int], Any] = {}  # A fork must not close its parent's connections.
 
 
 class Stat(NamedTuple):
@@ -45,6 +46,10 @@ class Url:
     @property
     def name(self) -> str:
         return posixpath.basename(self.text)
+
+    @property
+    def parent(self) -> "Url":
+        return Url(posixpath.dirname(self.text))
 
     def iterdir(self) -> list["Url"]:
         return [self / posixpath.basename(name) for name in self._call("ls", detail=False)]
@@ -75,15 +80,22 @@ class Url:
 
     @own_draws()
     def _call(self, method: str, *arguments: object, **options: object) -> Any:
-        store = file_system(self.text.partition("://")[0])
+        scheme, url = self.text.partition("://")[0], put_back(self.text)
+        store, is_renewed = file_system(scheme), False
         for _ in tries():
             try:
-                return _request(store, method, put_back(self.text), *arguments, **options)
+                return _request(store, method, url, *arguments, **options)
             except Exception as error:  # Each store's library has errors of its own.
                 code = next((c for kind, c in _LASTING.items() if isinstance(error, kind)), None)
+                number = getattr(error, "errno", None)
+                code = number if number == errno.ENOSYS else code
                 reason = scrubbed(f"{type(error).__name__}: {error}")
+                if code == errno.EACCES:
+                    reason += f" (it needs the right to {_RIGHTS.get(method, 'read')} there)"
                 failure = OSError(code or errno.EIO, reason, self.text)
-                if code:
+                if (code == errno.EACCES or number == errno.EINVAL) and not is_renewed:
+                    store, is_renewed = file_system(scheme, refused=store), True
+                elif code:
                     break
         raise failure
 
@@ -124,19 +136,24 @@ class RangeFile(io.RawIOBase):
         return len(data)
 
 
-def file_system(scheme: str) -> Any:
-    """Raises `UsageError` if no installed library serves the scheme."""
-    return _client(scheme, os.getpid())
+def file_system(scheme: str, refused: object = None) -> Any:
+    """Raises `UsageError` if no installed library serves the scheme.
+
+    The client `refused` is replaced, since only a new one reads credentials that have been rotated.
+    """
+    key = scheme, os.getpid()
+    if _clients.get(key) is refused:
+        _clients[key] = _new_client(scheme)
+    return _clients[key]
 
 
-@cache
 @own_draws()
-def _client(scheme: str, _pid: int) -> Any:
-    """A fork needs a client of its own, and must not close its parent's connections."""
+def _new_client(scheme: str) -> Any:
     try:
         import fsspec
 
-        return fsspec.filesystem(scheme, use_listings_cache=False)  # Other machines write there.
+        # Other machines write there, so no listing is kept.
+        return fsspec.filesystem(scheme, use_listings_cache=False, skip_instance_cache=True)
     except (ImportError, ValueError) as error:
         raise UsageError(
             f"cannot use {scheme}:// URLs: {error}. They need fsspec and the store's own package, "

@@ -14,6 +14,7 @@ from typing import Any, TypeVar
 import numpy as np
 from msgspec.structs import replace
 
+from samestep.core.blocks import BLOCK_BYTES
 from samestep.core.errors import JobFailed, UsageError
 from samestep.core.messages.agents import Action
 from samestep.core.messages.workers import Admit, Go, Left, PassFailed
@@ -215,7 +216,7 @@ class Loop:
     def _attempt(self, body: Body, step: Step, run: BodyRun, go: Go) -> Any:
         """Returns what the body returned, once the step is committed."""
         session, self_check, value, work = self._session, self.self_check, None, None
-        session.snapshots.expect(self_check.snapshot_size if go.saves_soon else 0)
+        session.snapshots.expect(_share_size(self_check.snapshot_size, go.saves_soon))
         saves = go.save or self_check.has_names
         if step.number and saves:  # The body may change them.
             session.give_carried(step.number)
@@ -291,3 +292,8 @@ class Loop:
         if self._has_records(real) and not self._has_records(run):  # An epoch's short last batch.
             run.sent.fail(own_rank)
         return run.sent
+
+
+def _share_size(size: int, shares: int) -> int:
+    """A share ends with a whole block, and has the header too."""
+    return min(size, size // shares + 2 * BLOCK_BYTES) if shares else 0

@@ -16,6 +16,7 @@ from typing import Any, NoReturn, cast
 import numpy as np
 
 from samestep.core.errors import Exit, JobFailed
+from samestep.core.listing import ALL
 from samestep.core.messages.agents import ExitOrder
 from samestep.core.messages.evaluation import Answer, Grant
 from samestep.core.messages.gathering import BlobId
@@ -30,8 +31,10 @@ from samestep.core.messages.workers import (
     Ending,
     FromWorker,
     Give,
+    GiveShare,
     Go,
     Result,
+    ShareGiven,
     ToWorker,
     Unhurried,
 )
@@ -132,11 +135,11 @@ class Session:
         """The other ranks wait in `join` for it, so it cannot be left until the loop begins."""
         self._donate(self._read_only(Donate)[0].step)
 
-    def snapshot(self, step: int) -> Bytes:
+    def snapshot(self, step: int, share: tuple[int, int] = ALL) -> Bytes:
         """That of step 0 has no links, since the ledger has its digest."""
         assert self.state is not None
         links = self.links() if self.links and step else self.state.links
-        return self.state.snapshot(self.snapshots.allocate, links)
+        return self.state.snapshot(self.snapshots.allocate, links, share)
 
     def give_carried(self, step: int) -> None:
         """Sends what the program carries outside its state, at most once for a step."""
@@ -200,7 +203,15 @@ class Session:
         return received
 
     def _give(self, request: Give) -> None:
-        (self._donate if isinstance(request, Donate) else self.give_carried)(request.step)
+        match request:
+            case Donate():
+                self._donate(request.step)
+            case GiveShare(step, share):
+                self.donated_step = step
+                self.queue(ShareGiven(step, share), self.snapshot(step, share))
+                self.flush()
+            case _:
+                self.give_carried(request.step)
 
     def _donate(self, step: int) -> None:
         self.donated_step = step

@@ -16,6 +16,7 @@ from samestep.core.errors import Exit
 from samestep.core.messages.evaluation import Answer, Ask, Grant
 from samestep.core.messages.metrics import MetricRows
 from samestep.core.messages.shards import HeldPieces
+from samestep.core.messages.saving import Join, Saved, SavePlan
 from samestep.core.order.order import ORDER_VERSION
 from samestep.core.past import Past
 from samestep.core.reduce.spec import Name, Spec
@@ -90,6 +91,7 @@ class Directive(Record, frozen=True, tag=True):
         int, ...
     ] = ()  # Machines of the view's `behind` that may not take a state yet.
     may_save: bool = False  # A replay may have to write this step's checkpoint again.
+    plan: SavePlan = SavePlan()  # For `save`.
 
 
 class HeartbeatReply(Record, frozen=True, tag=True):
@@ -100,6 +102,8 @@ class HeartbeatReply(Record, frozen=True, tag=True):
     discard: tuple[tuple[int, int], ...] = ()  # Those of the agent's `files` to delete.
     # For a spare that is to start the program now: its first rank to be, and the world size.
     invitation: tuple[int, int] | None = None
+    needed: tuple[tuple[int, int], ...] = ()  # With `discard`, the checkpoints whose blocks stay.
+    join: Join | None = None
 
 
 class Busy(Record, frozen=True, tag=True):
@@ -253,13 +257,6 @@ class Stall(Record, frozen=True):
     threaded: bool = False  # Such threads may wait for keys that it has not named.
 
 
-class Saved(Record, frozen=True):
-    view: int
-    step: int
-    digest: int  # Of the file.
-    error: str = ""
-
-
 class Activity(Record, frozen=True):
     """What a machine's workers are doing, by which the leader tells who holds up a step."""
 
@@ -354,6 +351,7 @@ class Heartbeat(Record, frozen=True, tag=True):
     delivered: int = 0  # As in `Vote`.
     run: Enrolled = Enrolled()
     pieces: tuple[int, ...] = ()  # Those of the sharded state that it has, as of `step`.
+    loose: tuple[int, ...] = ()  # The steps that have left blocks which none of `files` names.
 
 
 class Packed(Record, frozen=True, tag=True):

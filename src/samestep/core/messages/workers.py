@@ -55,7 +55,7 @@ class Go(Record, frozen=True, tag=True):
     first: Slots | None = None  # With `balance`, the first slots,
     likely: Span = (0, 0)  # and those that are worth reading ahead.
     save: bool = False  # A checkpoint is made of this step's state.
-    saves_soon: bool = False  # This worker is likely to be asked for its state before long.
+    saves_soon: int = 0  # It is likely to be asked for one of so many shares of its state soon.
 
 
 class Result(Record, frozen=True, tag=True):
@@ -74,6 +74,13 @@ class Donate(Record, frozen=True, tag=True):
     """Asks a worker for a copy of its state, which must be that of `step`."""
 
     step: int
+
+
+class GiveShare(Record, frozen=True, tag=True):
+    """Like `Donate`, for the header and one share. See `core.listing.share_of`."""
+
+    step: int
+    share: tuple[int, int]
 
 
 class GiveCarried(Record, frozen=True, tag=True):
@@ -144,6 +151,11 @@ class Donation(Record, frozen=True, tag=True):
     step: int
 
 
+class ShareGiven(Record, frozen=True, tag=True):
+    step: int
+    share: tuple[int, int]
+
+
 class CarriedBytes(Record, frozen=True, tag=True):
     """Comes with what the program carries outside its state, as of entering `step`."""
 
@@ -174,8 +186,8 @@ class Crashing(Record, frozen=True, tag=True):
     traceback: str = ""
 
 
-Give = Donate | GiveCarried
-Given = Donation | CarriedBytes
+Give = Donate | GiveShare | GiveCarried
+Given = Donation | ShareGiven | CarriedBytes
 ToRun = Slots | Result | ToHolder | Committed
 ToWorker = Go | ToRun | Give | Admit | ExitOrder | Grant | Answer | Met | MetricRows
 OfRun = Contribution | SlotClaim | Waiting | Done | FromHolder

@@ -8,6 +8,9 @@ A file goes only on proof that nothing needs it. Either an entry has released it
 the history has that entry. Or no entry names it, and the job has passed its step without it. In
 both cases, every copy must also have taken an entry of this ledger's since the file was first
 listed. Otherwise the file may be that of another run, which has taken the shared folder over.
+
+The blocks that a step has written go on the same proof, unless a needed checkpoint names them. A
+new checkpoint takes blocks only from its *base*, which is needed until that checkpoint counts.
 """
 
 from collections.abc import Container, Mapping
@@ -17,11 +20,14 @@ from msgspec.structs import replace
 
 from samestep.core.entries import Checkpoint, Entry, Halt, Policy, View
 from samestep.core.errors import Exit
+from samestep.core.listing import LOOSE
 from samestep.core.messages.agents import Heartbeat
+from samestep.core.messages.saving import Join, Saved, SavePlan
 from samestep.protocol import unsaved
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History
-from samestep.protocol.layout import checkpoint_writers
+from samestep.protocol.layout import checkpoint_sharers, checkpoint_writers
+from samestep.protocol.leader.shares import Joining, different_files
 from samestep.protocol.retention import File
 
 _LAST_HOPE_DEADLINES = 10  # For a silent writer, once the others have failed.
@@ -45,6 +51,9 @@ class CheckpointSchedule:
         self._listed_at: dict[int, dict[File, int]] = {}
         self._answered_at: dict[bool, float] = {}  # When the first copy was synced, or failed.
         self._lapses = 0  # Checkpoints that were given up while a writer was still at work.
+        self.plan, self.joining = SavePlan(), Joining(0.0)
+        self._setback = ""
+        self._setbacks = self._unsplit = 0  # Split tries that failed in a row, and tries to pause.
 
     def due(self, policy: Policy, date: float) -> bool:
         newest = self._history.checkpoints.get(max(self._history.checkpoints, default=0))
@@ -62,6 +71,9 @@ class CheckpointSchedule:
         self._draft = None if step else Checkpoint(0, 0, date)
         self._asked, self._written, self._answered_at = None, None, {}
         self._confirmed, self._carried = not step, False
+        kept = self._history.retention.kept
+        base = max(((at, each.digest) for at, each in kept.items() if at < step), default=None)
+        self.plan, self.joining = SavePlan(not self._unsplit, base), Joining(date)
 
     def insist(
         self,
@@ -101,9 +113,12 @@ class CheckpointSchedule:
             self.step, self._tried_at = None, 0.0
         self._written, self._carried = None, True
 
-    def agreed(self, draft: Checkpoint, contributors: View, *, confirmed: bool) -> None:
+    def agreed(
+        self, draft: Checkpoint, contributors: View, *, confirmed: bool, compared: bool
+    ) -> None:
         """Call when every rank has voted on the step, which lets its checkpoint count."""
         self._draft, self._asked, self._confirmed = draft, contributors, confirmed
+        self.joining.compared = compared
 
     def confirm(self) -> Checkpoint | None:
         """The states so far are the job's. Returns the entry that has waited for that."""
@@ -116,6 +131,7 @@ class CheckpointSchedule:
         if isinstance(entry, Checkpoint):
             self._written = None
             self._recorded.add(entry.step)
+            self.plan = SavePlan() if self.step is None else self.plan
 
     def unwanted(self, heartbeat: Heartbeat, step: int, entries: int) -> tuple[File, ...]:
         """The files that may be deleted, now that the job has come to `step`.
@@ -124,7 +140,8 @@ class CheckpointSchedule:
         """
         unrecorded = self.step, self._written and self._written.step
         before = self._listed_at.get(heartbeat.machine.id, {})
-        listed_at = {file: before.get(file, self._history.length) for file in heartbeat.files}
+        files = *heartbeat.files, *((each, LOOSE) for each in heartbeat.loose)
+        listed_at = {file: before.get(file, self._history.length) for file in files}
         self._listed_at[heartbeat.machine.id] = listed_at
         return tuple(
             file
@@ -132,8 +149,21 @@ class CheckpointSchedule:
             if length < entries
             and 0 < file[0] < step
             and file[0] not in unrecorded
+            and file != self.plan.base
             and not self._history.retention.needs(file, entries=entries)
         )
+
+    def needed(self, entries: int) -> tuple[File, ...]:
+        needed = self._history.retention.needed(entries=entries)
+        return tuple(sorted(needed | {self.plan.base} if self.plan.base else needed))
+
+    def join_for(self, agent: int) -> Join | None:
+        return None if self.step is None else self.joining.orders.get(agent)
+
+    def take_setback(self) -> str:
+        """Why a split try has just failed. An essential checkpoint then needs a new view."""
+        setback, self._setback = self._setback, ""
+        return setback
 
     def forget_all_but(self, agents: Container[int]) -> None:
         self._listed_at = {agent: x for agent, x in self._listed_at.items() if agent in agents}
@@ -146,10 +176,19 @@ class CheckpointSchedule:
             return None
         asked, members = self._asked or view, {each.id for each in view.machines}
         writers = [each for each in checkpoint_writers(asked) if each.id in members]
-        reports = [heartbeats[each.id].saved for each in writers if each.id in heartbeats]
-        answers = [r for r in reports if r and (r.view, r.step) == (asked.number, self.step)]
+        sharers = [each.id for each in checkpoint_sharers(asked) if each.id in members]
+        request = asked.number, self.step
+        latest = ((agent, heartbeats[agent].saved) for agent in sharers if agent in heartbeats)
+        reports = {agent: x for agent, x in latest if x and (x.view, x.step) == request}
+        answers = [x for each in writers if (x := reports.get(each.id)) and not x.share]
         digests = {answer.digest for answer in answers if not answer.error}
-        if len(answers) < len(writers):
+        self.joining.hear(reports, date)
+        if self.joining.has_begun and not digests:
+            if self._asked is not None:
+                self.joining.advance(request, [each.id for each in writers], date)
+                self._judge_split(reports, sharers, policy, date)
+            return None
+        if len(answers) < len(writers) and not self.joining.has_begun:
             if not answers or not self._others_are_late(policy, date, synced=bool(digests)):
                 return None
             self._lapses += not digests
@@ -158,7 +197,7 @@ class CheckpointSchedule:
             raise MustHalt(
                 Exit.FAILED,
                 f"no machine could save the checkpoint of step {step}: {answers[0].error}. "
-                "Every commit is safe. Make room, and run the same command again.",
+                "Every commit is safe. Mend that, and run the same command again.",
             )
         if answers and not digests:
             self._failing_since = self._failing_since or self._tried_at
@@ -168,12 +207,11 @@ class CheckpointSchedule:
             self._tried_at = self._tried_at if writers else 0.0
             return None
         if len(digests) > 1:
-            raise MustHalt(
-                Exit.NOT_REPRODUCIBLE,
-                f"the machines saved different files as the checkpoint of step {step}, though "
-                "their ranks agreed on the state, so none counts. Does a thread or the body change "
-                "the state? If not, check the machines' memory. Every commit is safe.",
-            )
+            raise different_files(step)
+        self._setbacks, self._unsplit = (
+            self._setbacks * bool(self._unsplit),
+            max(self._unsplit - 1, 0),
+        )
         old = self._history.checkpoints.get(step) or draft
         self._written = replace(
             draft,
@@ -184,6 +222,15 @@ class CheckpointSchedule:
             lasting=draft.lasting or old.lasting,
         )
         return self._written if self._confirmed else None
+
+    def _judge_split(
+        self, reports: Mapping[int, Saved], sharers: list[int], policy: Policy, date: float
+    ) -> None:
+        """A cause that stays, such as one machine's mount, spoils ever fewer of the tries."""
+        if why := self.joining.failure(reports, sharers, policy.deadline_s, date):
+            self._setback = f"the checkpoint of step {self.step} was not saved in shares: {why}"
+            self._unsplit, self._setbacks = 4**self._setbacks, self._setbacks + 1
+            self.step, self._tried_at = None, -inf
 
     def _others_are_late(self, policy: Policy, date: float, *, synced: bool) -> bool:
         """A disk that hangs must not hold up the job, but the last hope may be merely slow."""

@@ -133,9 +133,9 @@ def _must_save_first(term: Term, view: View, tally: Tally, stopping: Stopping) -
         return False
     draft = Checkpoint(step, 0, 0.0, state_check(tally, term.history), names, lasting, *metrics)
     contributors = among_contributors(view, term.directive.following)
-    schedule.agreed(draft, contributors, confirmed=settles(term, step))
+    schedule.agreed(draft, contributors, confirmed=settles(term, step), compared=tally.checked)
     if not term.directive.save:
-        term.tell_all(replace(term.directive, save=True))
+        term.tell_all(replace(term.directive, save=True, plan=schedule.plan))
     return schedule.essential
 
 

@@ -51,10 +51,15 @@ class Monitor:
         if self._exited >= term.members.keys():
             raise self._all_exited()
         self.fault = self.fault or self._silent_machine()
-        if checkpoint := term.checkpoint_schedule.review(
-            self._view, term.roster.heartbeats, term.roster.policy, term.port.date()
-        ):
+        schedule, heard = term.checkpoint_schedule, term.roster.heartbeats
+        told = schedule.joining.orders
+        if checkpoint := schedule.review(self._view, heard, term.roster.policy, term.port.date()):
             return checkpoint
+        for agent in (schedule.joining.orders.keys() - told.keys()) & heard.keys():
+            term.reply(heard[agent], None)
+        if setback := schedule.take_setback():
+            term.port.warn(f"{setback}. It is tried again")
+            self.fault = self.fault or setback * schedule.essential
         self.fault = self.fault or self._better_source()
         if self.fault:
             return None

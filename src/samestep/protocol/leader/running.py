@@ -341,6 +341,7 @@ class Running:
             replayed=step < history.cursor,
             admit=self._admitting,
             save=term.checkpoint_schedule.step == step >= ahead,
+            plan=term.checkpoint_schedule.plan,
             routing=replace(routing, trial=None) if cover.following else routing,
             check=policy.keeps(step)
             or self._nears_stop

@@ -130,12 +130,14 @@ class Term:
             self.reply(heartbeat, view)
 
     def reply(self, heartbeat: Heartbeat, view: View | None) -> None:
-        unwanted = self.checkpoint_schedule.unwanted(
-            heartbeat, self.directive.step, self.port.entries_everywhere()
-        )
+        schedule, entries = self.checkpoint_schedule, self.port.entries_everywhere()
+        unwanted = schedule.unwanted(heartbeat, self.directive.step, entries)
+        needed = schedule.needed(entries) if unwanted else ()
         agent = heartbeat.machine.id
-        invitation = self.invitations.open.get(agent)
-        self.port.send(agent, HeartbeatReply(self.directive, view, unwanted, invitation))
+        invitation, join = self.invitations.open.get(agent), schedule.join_for(agent)
+        self.port.send(
+            agent, HeartbeatReply(self.directive, view, unwanted, invitation, needed, join)
+        )
 
     def send_away(self, agents: tuple[int, ...]) -> None:
         for agent in agents:

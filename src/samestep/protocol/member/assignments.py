@@ -53,7 +53,7 @@ class Assignments:
         layout: MachineLayout,
         *,
         thorough: bool,
-        saves_soon: bool,
+        saves_soon: int,
         witness: bool,
         fresh: bool,
         once: bool,
@@ -67,7 +67,8 @@ class Assignments:
         workers, dealer, now = self._local_workers.all, self._local_workers.dealer, self._port.now()
         self._latest = directive
         trusted = [worker for worker in workers if worker.trusted]
-        donors = trusted[-1:] if saves_soon or any(x.step is None for x in workers) else []
+        saves_soon = 1 if any(x.step is None for x in workers) else saves_soon
+        donors = trusted[-1:] if saves_soon else []
         claims = layout.counts is not None and directive.action is Action.RUN
         chosen = trusted[0] if witness and trusted else None
         hashes = directive.hashes or (claims and any(x.absent and x.owes_proof for x in workers))
@@ -133,7 +134,7 @@ class Assignments:
                 first = Slots(self._runs, slots, last=True)
                 go = replace(go, first=first, likely=slots[0] if slots else (0, 0))
             if donors and worker is donors[0]:
-                go = replace(go, saves_soon=True)
+                go = replace(go, saves_soon=saves_soon)
             if claims:
                 likely = dealer.likely(worker.local_rank)
                 go = replace(go, first=self._grant(worker, now, settle=False), likely=likely)

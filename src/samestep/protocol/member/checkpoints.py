@@ -1,50 +1,128 @@
-"""Saves a checkpoint when the leader asks for one, if this machine is among its writers."""
+"""Does this machine's part in a checkpoint, when the leader asks for one.
 
-from samestep.core.entries import View
-from samestep.core.messages.agents import Saved
-from samestep.protocol.layout import among_contributors, checkpoint_writers
+A few machines are *writers*: they gather what the ranks carry, and can write the checkpoint's own
+file. With a shared folder, many machines each copy and write a *share* of the state's blocks.
+"""
+
+from dataclasses import dataclass
+from functools import partial
+
+from samestep.core.entries import StateSource, View
+from samestep.core.listing import ALL
+from samestep.core.messages.saving import Join, Saved
+from samestep.core.messages.workers import GiveShare, ShareGiven
+from samestep.core.reduce.combine import Bytes
+from samestep.protocol.layout import among_contributors, checkpoint_sharers, checkpoint_writers
 from samestep.protocol.member.context import Context
 from samestep.protocol.member.gathering import Gathering
 from samestep.protocol.member.heartbeats import Heartbeats
 from samestep.protocol.member.state_transfer import StateTransfer
-from samestep.protocol.ports import Gathered
+from samestep.protocol.ports import Gathered, SaveOrder
+from samestep.protocol.retention import File
 
 SAVES_SOON_S = 20.0  # This long before a checkpoint is due, a worker gets the memory for it ready.
+
+
+@dataclass
+class _Request:
+    view: int
+    step: int
+    share: tuple[int, int]
+    base: File | None
+    is_writer: bool
+    state: Bytes | None = None
+    gathered: Gathered | None = None
+    is_saving: bool = False
+    is_joining: bool = False
 
 
 class CheckpointWriter:
     def __init__(self, context: Context, heartbeats: Heartbeats) -> None:
         self._context, self._heartbeats = context, heartbeats
-        self._latest: tuple[int, int] | None = None  # The view and step of the latest request.
+        self._latest = _Request(-1, 0, ALL, None, is_writer=False, is_saving=True)
         self._latest_at = context.port.now()
 
-    def saves_soon(self, view: View) -> bool:
-        """Whether this machine is likely to be asked for a checkpoint before long."""
+    def saves_soon(self, view: View) -> int:
+        """The count of shares, if this machine is likely to be asked for one before long, or 0."""
         context = self._context
         due_in_s = self._latest_at + context.policy.checkpoint_every_s - context.port.now()
-        return due_in_s < SAVES_SOON_S and context.me in checkpoint_writers(view)
+        share = self._share(view, split=True) if due_in_s < SAVES_SOON_S else None
+        return share[1] if share else 0
 
     def save(self, view: View, step: int, transfer: StateTransfer) -> Gathering | None:
-        """Writes the state once `transfer` has it, and the gathering that it returns has ended.
+        """Writes once it has the state, and the gathering that it returns has ended.
 
         A repeated request does nothing.
         """
-        request, port, me = (view.number, step), self._context.port, self._context.me
-        if request == self._latest:
+        context, port, me = self._context, self._context.port, self._context.me
+        if (view.number, step) == (self._latest.view, self._latest.step):
             return None
-
-        def written(digest: int, error: str) -> None:
-            if request == self._latest:  # An older save can end later than a newer one.
-                self._heartbeats.report_saved(Saved(*request, digest, error))
-
-        def write(gathered: Gathered) -> None:
-            transfer.give(lambda state: port.disk.save(step, state, gathered, written))
-
+        following, plan = context.directive.following, context.directive.plan
+        working = among_contributors(view, following)
+        share, is_writer = self._share(working, split=plan.split), me in checkpoint_writers(working)
+        request = _Request(view.number, step, share or ALL, plan.base, is_writer)
         self._latest, self._latest_at = request, port.now()
-        following = self._context.directive.following
-        is_writer = me in checkpoint_writers(among_contributors(view, following))
-        if is_writer and step:
-            transfer.give(lambda _: None)  # A worker is to copy it before its body begins.
-        elif is_writer:  # Nothing is carried yet, and a fresh state is compared with this file.
-            write(Gathered())
-        return Gathering(port, me, view, following, step, write) if step else None
+        if is_writer and not step:  # Nothing is carried yet, and a fresh state is compared with it.
+            request.gathered = Gathered()
+        if share and not self._ask_worker(view, request):
+            transfer.give(partial(self._take_state, request))
+
+        def take(gathered: Gathered) -> None:
+            request.gathered = gathered
+            self._write(request)
+
+        return Gathering(port, me, view, following, step, take) if step else None
+
+    def given(self, message: ShareGiven, state: Bytes) -> None:
+        if (message.step, message.share) == (self._latest.step, self._latest.share):
+            self._take_state(self._latest, state)
+
+    def join(self, join: Join) -> None:
+        request = self._latest
+        if (join.view, join.step) == (request.view, request.step) and not request.is_joining:
+            request.is_joining = True
+            self._context.port.disk.join(join, self._written)
+
+    def _share(self, view: View, *, split: bool) -> tuple[int, int] | None:
+        me = self._context.me
+        if not (split and self._context.port.disk.is_shared):
+            return ALL if me in checkpoint_writers(view) else None
+        sharers = checkpoint_sharers(view)
+        return (sharers.index(me), len(sharers)) if me in sharers else None
+
+    def _ask_worker(self, view: View, request: _Request) -> bool:
+        """Returns False if the whole state is wanted, or has just been given to the workers."""
+        step, workers = request.step, self._context.local_workers.all
+        holders = [each for each in workers if each.can_donate and each.step == step]
+        is_restored = step == view.start and view.source is not StateSource.LIVE
+        if request.share == ALL or is_restored or not (step and holders):
+            return False
+        holders = [each for each in holders if each.trusted] or holders
+        giver = next((each for each in holders[::-1] if each.blocked), holders[-1])
+        giver.owe_shares(1)
+        self._context.port.workers.send(giver.local_rank, GiveShare(step, request.share))
+        return True
+
+    def _take_state(self, request: _Request, state: Bytes) -> None:
+        if not request.is_saving:
+            request.state = state
+            self._write(request)
+
+    def _write(self, request: _Request) -> None:
+        if request.state is None or (request.is_writer and request.gathered is None):
+            return
+        order = SaveOrder(
+            request.view, request.step, request.state, request.gathered, request.share, request.base
+        )
+        request.state, request.gathered, request.is_saving = None, None, True
+        self._context.port.disk.save(order, self._written)
+
+    def _written(self, saved: Saved) -> None:
+        """An older save can end later than a newer one."""
+        if (saved.view, saved.step) == (self._latest.view, self._latest.step):
+            self._heartbeats.report_saved(saved)
+
+    def end_attempt(self) -> None:
+        """A gathering does not outlive it, so a state that waits for one is freed."""
+        if self._latest.is_writer and self._latest.gathered is None:
+            self._latest.state, self._latest.is_saving = None, True

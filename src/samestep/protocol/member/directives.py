@@ -40,7 +40,9 @@ class Directives:
             case HeartbeatReply():
                 self._hear(message.directive, message.view, relay=False)
                 if message.discard and self._has_served and message.directive == context.directive:
-                    self._port.disk.discard(message.discard)
+                    self._port.disk.discard(message.discard, message.needed)
+                if message.join:
+                    self._steps.checkpoints.join(message.join)
                 if context.place is None and message.directive == context.directive:
                     first, world_size = message.invitation or (0, 0)
                     ranks = range(first, first + context.me.workers if world_size else 0)

@@ -14,8 +14,8 @@ from samestep.core.messages.agents import (
     Following,
     Heartbeat,
     LoopProgress,
-    Saved,
 )
+from samestep.core.messages.saving import Saved
 from samestep.core.reduce.teams import Learned
 from samestep.protocol import borders
 from samestep.protocol.halt import MustHalt
@@ -133,6 +133,7 @@ class Heartbeats:
             holds=local_workers.holds,
             files=tuple(self._port.disk.files()),
             start=start.program if start and is_recorded else start,
+            loose=tuple(self._port.disk.loose()),
             trouble=self.trouble,
             unreachable=tuple(self._unreachable),
             failure=self.failure,

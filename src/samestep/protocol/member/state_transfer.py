@@ -61,7 +61,7 @@ class StateTransfer:
         self._me, self._view, self._step = me, view, step
         self._changed, self._damaged, self._directive = changed, damaged, directive
         self._state: Bytes | None = None
-        self._digest = 0
+        self._digest, self._is_another = 0, False
         self._asked = False
         # A request would come when the donor has begun its body, and wait for that to end.
         needy = view.needy if step == view.start and me in view.donors else ()
@@ -100,7 +100,7 @@ class StateTransfer:
             if (newcomers or self._takers or self._will_be_asked) and not self._asked:
                 self._asked = self._ask(admit)
             return
-        if self._step == self._view.start and self._view.state_digest not in (None, self._digest):
+        if self._is_another:
             self._refuse()
             return
         for worker in newcomers:
@@ -109,6 +109,12 @@ class StateTransfer:
 
     def obtained(self, state: Bytes, expected: int | None = None) -> None:
         """Takes the state. If it came over the network, `expected` is the digest it must have."""
+
+        def examine() -> int:
+            wanted, is_read = view.state_digest, view.source is StateSource.CHECKPOINT
+            if wanted is not None and not is_read:  # A disk checks what it reads.
+                self._is_another = not self._port.disk.is_saved_as(state, wanted)
+            return checksum(state)
 
         def hashed(digest: int) -> None:
             self.loading = False
@@ -123,7 +129,7 @@ class StateTransfer:
         view = self._view
         if self._step == view.start and (view.needy or view.state_digest is not None):
             self.loading = True
-            self._port.compute(lambda: checksum(state), hashed)
+            self._port.compute(examine, hashed)
         else:  # No machine will fetch it, and there is nothing to compare it with.
             hashed(0)
 

@@ -41,7 +41,7 @@ class Steps:
         self.supplier, fetcher = Supplier(context), self.follower.fetcher
         self.peers = PeerRouter(context, heartbeats, self.supplier, fetcher, self.advance)
         self._context, self._port, self._heartbeats = context, context.port, heartbeats
-        self._checkpoints = CheckpointWriter(context, heartbeats)
+        self.checkpoints = CheckpointWriter(context, heartbeats)
         self._plans: Plans | None = None
         self._earlier: dict[Name, Outcome] = {}  # What any attempt at this step has produced.
         self._earlier_ahead: tuple[int, dict[Name, Outcome]] = 0, {}  # See `View.ahead`.
@@ -100,7 +100,7 @@ class Steps:
                 return
             transfer = self._transfer(view)
             if directive.save and context.gathering is None and context.place is not None:
-                context.gathering = self._checkpoints.save(view, context.step, transfer)
+                context.gathering = self.checkpoints.save(view, context.step, transfer)
             transfer.advance(admit=directive.admit)
             if context.gathering is not None:
                 context.gathering.advance(context.local_workers)
@@ -197,6 +197,7 @@ class Steps:
         context.step, context.attempt, context.transfer = step, None, None
         context.gathering = context.moves = None
         context.pieces.move_to(step)
+        self.checkpoints.end_attempt()
         self._port.data.move_to(context.view.number if context.view else 0, step)
         self._port.step_began()
         self.follower.fetcher.move_to(step)
@@ -264,7 +265,9 @@ class Steps:
                 lambda: context.gathering is not None and context.gathering.is_awaited,
             )
             attempt.shards.doubts = step == view.start or directive.witness is not None
-        saves_soon = self._checkpoints.saves_soon(plans.layout.view) or self.supplier.gives_soon
+        saves_soon = (
+            1 if self.supplier.gives_soon else self.checkpoints.saves_soon(plans.layout.view)
+        )
         try:
             started = context.assignments.assign(
                 step,

@@ -118,7 +118,7 @@ class Worker:
         self.trust = Trust.NO_STATE
         self.carried: tuple[BlobId, Bytes] | None = None  # What it has given for `step`.
         self.modes = ""  # They came with `carried`.
-        self._owes_carried = False
+        self._owes_carried, self._owed_shares = False, 0
         self._needs_witness = False  # It cannot finish a proof while it follows.
         self._owed_state: int | None = None  # The latest step whose state it has yet to send.
         self._unhurried = 0  # How many blocks of `job.unhurried()` it is in, on all its threads.
@@ -238,6 +238,9 @@ class Worker:
         """A slow worker may answer an older request after it has been asked for a later state."""
         if step == self._owed_state:
             self._owed_state = None
+
+    def owe_shares(self, more: int) -> None:
+        self._owed_shares += more
 
     def ask_for_carried(self) -> bool:
         """Returns False if it has been asked at this step already."""
@@ -388,7 +391,7 @@ class Worker:
             return True
         if self.phase is Phase.STARTING or self.donating or self._owes_carried or self.exited:
             return False
-        if self.delivering is not None or self.errands:
+        if self.delivering is not None or self.errands or self._owed_shares:
             return False
         if self.left and not self.finished and not (self.run and self.run.assignment.last):
             return True

@@ -17,6 +17,7 @@ from samestep.core.messages.workers import (
     Joined,
     Left,
     PassFailed,
+    ShareGiven,
     SlotClaim,
     Unhurried,
     Waiting,
@@ -113,6 +114,9 @@ class WorkerRouter:
                 self._steps.supplier.donated(message.step, data)
                 if context.transfer is not None and message.step == context.step:
                     context.transfer.obtained(data)
+            case ShareGiven():
+                worker.owe_shares(-1)
+                self._steps.checkpoints.given(message, data)
             case CarriedBytes():
                 worker.take_carried(message, data)
                 self._steps.advance()

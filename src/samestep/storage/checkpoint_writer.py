@@ -1,0 +1,41 @@
+"""One machine's part in writing a checkpoint. Every method may block, and raises `DataError`."""
+
+from samestep.core.errors import DataError
+from samestep.core.listing import Listing
+from samestep.core.messages.saving import Join, Saved, Share
+from samestep.protocol.ports import SaveOrder
+from samestep.state.checkpoint_file import Cut
+from samestep.storage.checkpoints import Checkpoints
+
+
+class ShareWriter:
+    def __init__(self) -> None:
+        self._waiting: tuple[SaveOrder, Cut] | None = None  # What the listing will need.
+
+    def save(self, store: Checkpoints, order: SaveOrder, cut: Cut, *, job: int) -> Saved:
+        """Writes the share, and the checkpoint's own file too if the share is all there is."""
+        self._waiting, request = None, (order.view, order.step)
+        if cut.whole and not order.piece_count:
+            return Saved(*request, store.save(order.step, *cut.whole, job=job))
+        parts = [[each] for each in (*cut.tensors, *order.pieces.values())]
+        blocks, count = store.put(order.step, parts, job=job, base=order.base), len(cut.tensors)
+        pieces = dict(zip(order.pieces, blocks[count:], strict=True))
+        if order.gathered is not None:
+            rest = order._replace(state=order.state[:0].copy(), gathered=None, pieces={})
+            head = [[part.copy() for part in each] for each in cut.head]  # This frees the share.
+            self._waiting = rest, cut._replace(whole=[], head=head, tensors=[])
+            if count == cut.total and len(pieces) == order.piece_count:
+                in_order = tuple(pieces[number] for number in range(len(pieces)))
+                return self.join(store, Join(*request, blocks[:count], in_order), job=job)
+        share = Share(cut.layout, cut.first, cut.total, blocks[:count], pieces, order.piece_count)
+        return Saved(*request, 0, share=share)
+
+    def join(self, store: Checkpoints, join: Join, *, job: int) -> Saved:
+        """Writes the header and the carried bytes, and then the listing."""
+        waiting, self._waiting = self._waiting, None
+        if waiting is None or (waiting[0].view, waiting[0].step) != (join.view, join.step):
+            raise DataError("a later checkpoint displaced it")
+        order, cut = waiting
+        own = store.put(join.step, [*cut.head, *cut.carried], job=job, base=order.base)
+        listing = Listing(own[: len(cut.head)] + join.tensors, own[len(cut.head) :], join.pieces)
+        return Saved(join.view, join.step, store.publish(join.step, listing, job=job))
