@@ -1,0 +1,42 @@
+"""Real jobs whose checkpoints have many blocks."""
+
+import re
+from pathlib import Path
+
+import pytest
+
+from samestep import load_state
+
+SCRIPT = Path(__file__).with_name("large_job.py")
+MIB = 1 << 20
+
+
+def run(shell, folder, machines, *options, code=0):
+    layout = "--coordinators", 1, "--machines", machines, "--workers", 1
+    done = shell.run("run", "--dir", folder, *layout, *options, SCRIPT, code=code)
+    return re.findall("RESULT.*", done.out), done.err
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("shared", [(), ("--checkpoint-dir", "shared")], ids=["own", "shared"])
+def test_every_tool_works_and_a_damaged_block_costs_only_a_replay(shell, shared):
+    expected = run(shell, "plain", 1)[0]
+    assert (
+        "not saved"
+        not in run(shell, "run", 4, *shared, "--keep-every", 3, "--until", 8, code=75)[1]
+    )
+    shell.run("verify", "--dir", "run")
+    shell.run("replay", "run", "--step", 6)
+    shell.run("fork", "run", "--at", 6, "--dir", "fork")
+    assert run(shell, "fork", 2)[0] == expected != []
+    for path in shell.folder.glob("[rs]*/**/blocks/*.7.*"):
+        if path.stat().st_size == 4 * MIB:
+            path.write_bytes(bytes(4 * MIB))
+    assert "is damaged" in shell.run("verify", "--dir", "run", code=1).out
+    result, log = run(shell, "run", 3, *shared)
+    assert result == expected and "is damaged" in log
+    final = [
+        {x.name[:31] for x in shell.folder.glob(f"{at}*/**/step-*012-*")} for at in ("p", "[rs]")
+    ]
+    assert len(final[0]) == len(final[1]) == 1
+    assert (load_state(shell.folder / "run")["w"] == load_state(shell.folder / "plain")["w"]).all()
