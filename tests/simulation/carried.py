@@ -14,7 +14,7 @@ class Carried:
         self._given = {}  # By machine, local rank and step, all that any worker has given.
         self._workers = 0
         self._files = {}  # By view and step, what the first writer had gathered.
-        self._states = {}  # By a file's digest, that of the state in it.
+        self.states = {}  # By a file's digest, that of the state in it.
 
     def of(self, worker):
         """Some ranks carry nothing, some the same, and some what no other process does."""
@@ -44,11 +44,11 @@ class Carried:
         first = self._files.setdefault((context.view.number, step), (gathered.by_rank, blobs))
         require(first == (gathered.by_rank, blobs), "two writers have other carried bytes")
         self._job.world.events["carried bytes saved"] += any(blobs)
-        self._states[checksum(file)] = checksum(state)
+        self.states[checksum(file)] = checksum(state)
         return file
 
     def state_in(self, file):
         return file[: program.initial_state(0).nbytes]
 
     def digest_of_state(self, checkpoint):
-        return self._states.get(checkpoint.digest, checkpoint.digest)
+        return self.states.get(checkpoint.digest, checkpoint.digest)

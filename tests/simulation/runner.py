@@ -2,7 +2,7 @@
 
 from functools import partial
 
-from . import consensus, forks, job, links, moves, shards
+from . import consensus, forks, job, links, moves, shards, stores
 from .world import Violation, World
 
 SCENARIOS = {
@@ -15,6 +15,7 @@ SCENARIOS = {
     "metrics": job.simulate_with_callback,
     "survivors": job.simulate_survivors,
     "shards": shards.simulate,
+    "stores": stores.simulate,
     "forks": forks.simulate,
     "links": links.simulate,
 }

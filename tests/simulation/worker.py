@@ -18,10 +18,12 @@ from samestep.core.messages.workers import (
     Donation,
     Done,
     GiveCarried,
+    GiveShare,
     Go,
     Joined,
     Left,
     Result,
+    ShareGiven,
     SlotClaim,
     Slots,
     Waiting,
@@ -96,6 +98,9 @@ class Worker(Process):
                 case Donate():
                     require(message.step == self.step, f"{self.address} lacks the state asked for")
                     self._say(Donation(self.step), self.state)
+                case GiveShare(step, share):
+                    require(step == self.step, f"{self.address} lacks the share asked for")
+                    self._say(ShareGiven(step, share), program.snapshot(self.state, share))
                 case GiveCarried():
                     require(message.step == self.step, f"{self.address} is not at the step to save")
                     self.job.carried.gave(self, blob := self.job.carried.of(self))

@@ -21,12 +21,10 @@ def run(shell, folder, machines, *options, code=0):
 @pytest.mark.parametrize("shared", [(), ("--checkpoint-dir", "shared")], ids=["own", "shared"])
 def test_every_tool_works_and_a_damaged_block_costs_only_a_replay(shell, shared):
     expected = run(shell, "plain", 1)[0]
-    assert (
-        "not saved"
-        not in run(shell, "run", 4, *shared, "--keep-every", 3, "--until", 8, code=75)[1]
-    )
+    log = run(shell, "run", 4, *shared, "--keep-every", 3, "--until", 8, code=75)[1]
+    assert "not saved" not in log
     shell.run("verify", "--dir", "run")
-    shell.run("replay", "run", "--step", 6)
+    shell.run("replay", "--dir", "run", "--step", 6)
     shell.run("fork", "run", "--at", 6, "--dir", "fork")
     assert run(shell, "fork", 2)[0] == expected != []
     for path in shell.folder.glob("[rs]*/**/blocks/*.7.*"):
