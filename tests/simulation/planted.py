@@ -40,6 +40,7 @@ from samestep.protocol.member.steps import Steps
 from samestep.protocol.member.worker import Worker
 from samestep.protocol.state_checks import StateChecks
 from samestep.protocol.tally import Tally
+from samestep.storage.checkpoints import Checkpoints
 
 LEDGER_BUGS = {
     "early rejoin": (Log.__init__, "= found.voter", "= True"),
@@ -183,6 +184,19 @@ SURVIVOR_BUGS = {
     "a shrink forgives the replay": (Matching.note_plan, "_single_from = step", "_single_from = 0"),
     "a fault makes a job of one": (Matching.note_plan, " and wanted_machines == 1", ""),
     "an unmatched state finishes": (closing.close_step, "history.matching.upto < step", "False"),
+}
+
+STORE_BUGS = {
+    "a block goes with the checkpoint that wrote it": (
+        Checkpoints._unnamed,
+        "not blocks:\n        return []",
+        "True:\n        return blocks",
+    ),
+    "a step passes a checkpoint that failed": (
+        CheckpointSchedule._judge_split,
+        "not self.essential",
+        "True",
+    ),
 }
 
 SHARD_BUGS = {

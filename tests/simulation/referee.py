@@ -359,7 +359,9 @@ class Referee:
         if self._sound and step:
             require(_same(states[0], self._states[step]), f"step {step} committed a wrong state")
         if not step:
-            saved = checksum(states[0]) == self.history.checkpoints[0].digest
+            saved = checksum(states[0]) == self._job.carried.digest_of_state(
+                self.history.checkpoints[0]
+            )
             require(saved or not self._sound, "the initial checkpoint is not the initial state")
             self._states.append(states[0])
         self._commits.append(commit)

@@ -22,6 +22,7 @@ from .planted import (
     METRICS_BUGS,
     MOVE_BUGS,
     SHARD_BUGS,
+    STORE_BUGS,
     SURVIVOR_BUGS,
     plant,
 )
@@ -52,6 +53,10 @@ MUST_HAPPEN = {
     "pairs": {"lone survivor ahead", "Break", "shared update", "new world size"},
     "metrics": {"metrics delivered again", "followed by a worker", "Break", "new world size"},
     "survivors": {"Matched", "drift found by a replay", "commit on an unmatched state", "Finish"},
+    "stores": {
+        *("shares joined", "loose blocks swept", "damaged block mended", "block deleted"),
+        *("checkpoint given up", "hung disk", "View from CHECKPOINT"),
+    },
     "shards": {"pieces moved", "pieces from a leaver", "new world size", "lone survivor ahead"},
     "forks": {"fork", "fork at the end", "commit without every rank", "Halt with STOPPED"},
     "links": {
@@ -79,6 +84,7 @@ _QUICKLY_FOUND = {
             ("metrics", 0, 300),
             ("survivors", 0, 450),
             ("shards", 0, 450),
+            ("stores", 0, 300),
             ("forks", 0, 300),
             ("links", 0, 600),
         ]
@@ -145,6 +151,7 @@ def test_a_seed_replays_in_another_process():
             ("metrics", METRICS_BUGS),
             ("survivors", SURVIVOR_BUGS),
             ("shards", SHARD_BUGS),
+            ("stores", STORE_BUGS),
             ("forks", FORK_BUGS),
             ("links", LINK_BUGS),
         ]

@@ -15,8 +15,8 @@ from samestep.core.entries import LateMetrics, Machine, Policy, Record, Run, Sta
 from samestep.core.errors import Exit
 from samestep.core.messages.evaluation import Answer, Ask, Grant
 from samestep.core.messages.metrics import MetricRows
-from samestep.core.messages.shards import HeldPieces
 from samestep.core.messages.saving import Join, Saved, SavePlan
+from samestep.core.messages.shards import HeldPieces
 from samestep.core.order.order import ORDER_VERSION
 from samestep.core.past import Past
 from samestep.core.reduce.spec import Name, Spec

@@ -184,7 +184,7 @@ class CheckpointSchedule:
         digests = {answer.digest for answer in answers if not answer.error}
         self.joining.hear(reports, date)
         if self.joining.has_begun and not digests:
-            if self._asked is not None:
+            if self._asked is not None and not self.joining.has_failed:
                 self.joining.advance(request, [each.id for each in writers], date)
                 self._judge_split(reports, sharers, policy, date)
             return None
@@ -230,7 +230,9 @@ class CheckpointSchedule:
         if why := self.joining.failure(reports, sharers, policy.deadline_s, date):
             self._setback = f"the checkpoint of step {self.step} was not saved in shares: {why}"
             self._unsplit, self._setbacks = 4**self._setbacks, self._setbacks + 1
-            self.step, self._tried_at = None, -inf
+            self.joining.has_failed = True
+            if not self.essential:  # Otherwise the step must stay open until the view has ended.
+                self.step, self._tried_at = None, -inf
 
     def _others_are_late(self, policy: Policy, date: float, *, synced: bool) -> bool:
         """A disk that hangs must not hold up the job, but the last hope may be merely slow."""

@@ -27,6 +27,7 @@ class Joining:
     def __init__(self, began_at: float) -> None:
         self.orders: dict[int, Join] = {}  # By agent. There is one at most.
         self.compared = False  # Whether every rank has digested its state for the vote.
+        self.has_failed = False
         self._shares: dict[int, Share] = {}
         self._began_at = self._moved_at = began_at
 
