@@ -359,6 +359,7 @@ class Referee:
         if self._sound and step:
             require(_same(states[0], self._states[step]), f"step {step} committed a wrong state")
         if not step:
+            require(0 in self.history.checkpoints, "the job began with no checkpoint")
             saved = checksum(states[0]) == self._job.carried.digest_of_state(
                 self.history.checkpoints[0]
             )
