@@ -5,20 +5,20 @@ import io
 import math
 import shutil
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Annotated
 
 from typer import Argument, Option
 
 from samestep.cli.options import Folder
-from samestep.core.entries import Commit
+from samestep.core.entries import Commit, Entry, decode
 from samestep.core.errors import UsageError
 from samestep.postmortem.curves import write_events
-from samestep.postmortem.ledger_reader import LedgerReader
 from samestep.postmortem.series import means_of, rows_of
 from samestep.protocol.commit_index import distinct
 from samestep.protocol.metric_rows import Rows
+from samestep.storage.run_files import RunFiles
 
 _FORMULA_SIGNS = "=", "+", "-", "@", "\t", "\r"  # A spreadsheet would run a cell that begins so.
 _PLOT_LINES = 16
@@ -40,7 +40,7 @@ def steps(
     """List each step's loss and other metrics."""
     if as_csv + plot + bool(tensorboard) > 1:
         raise UsageError("give either --csv or --plot or --tensorboard")
-    rows = rows_of(entries := LedgerReader.read(folder).entries)
+    rows = rows_of(_entries(folder))
     known = list({name: None for row in rows.values() for name in row})
     if unknown := [name for name in names or () if name not in known]:
         raise UsageError(f"this job has no metric {unknown[0]!r}; it has {known or 'none'}")
@@ -50,7 +50,8 @@ def steps(
     rows = means_of(rows, every) if every > 1 else rows
     if tensorboard:
         rows = {step: {x: row[x] for x in row if x in names} for step, row in rows.items()}
-        write_events(tensorboard, rows, {x.step: x.time for x in entries if isinstance(x, Commit)})
+        times = {x.step: x.time for x in _entries(folder) if isinstance(x, Commit)}
+        write_events(tensorboard, rows, times)
         print(f"{tensorboard} has {len(rows):,} steps")
     elif as_csv:
         print(_header(names))
@@ -61,7 +62,11 @@ def steps(
     elif plot:
         print("\n\n".join("\n".join(_plot(name, rows)) for name in names))
     else:
-        print("\n".join(_table(names, rows)))
+        sys.stdout.writelines(f"{line}\n" for line in _table(names, rows))
+
+
+def _entries(folder: Path) -> Iterator[Entry]:
+    return map(decode, RunFiles(folder).payloads())
 
 
 def _header(names: list[str]) -> str:
@@ -72,10 +77,18 @@ def _header(names: list[str]) -> str:
 
 
 def _table(names: list[str], rows: Rows) -> Iterator[str]:
-    lines = [[*distinct(["step", *names])]]
-    lines += ([str(step), *(_spelled(row.get(x)) for x in names)] for step, row in rows.items())
-    widths = [max(map(len, column)) for column in zip(*lines, strict=True)]
-    return ("  ".join(map(str.rjust, line, widths)) for line in lines)
+    def column(title: str, cells: Iterable[str]) -> Iterator[str]:
+        """It waits as one text, since a long job's cells would take five times the memory."""
+        listed = [title, *cells]
+        width = max(map(len, listed))
+        text = "".join(each.rjust(width) for each in listed)
+        return (text[at : at + width] for at in range(0, len(text), width))
+
+    first, *titles = distinct(["step", *names])
+    columns = [column(first, map(str, rows))]
+    for title, name in zip(titles, names, strict=True):
+        columns.append(column(title, (_spelled(row.get(name)) for row in rows.values())))
+    return map("  ".join, zip(*columns, strict=True))
 
 
 def _spelled(value: float | None) -> str:

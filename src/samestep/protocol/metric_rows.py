@@ -38,7 +38,8 @@ class RowBuilder:
 
     @property
     def rows(self) -> Rows:
-        return {step: row | self._metrics.get(step, {}) for step, row in self._results.items()}
+        added = self._metrics
+        return {at: row | added[at] if at in added else row for at, row in self._results.items()}
 
     def add(self, entry: Entry) -> None:
         if isinstance(entry, Commit):
