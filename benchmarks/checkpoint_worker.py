@@ -7,7 +7,7 @@ import numpy as np
 
 import samestep
 
-ARRAY_BYTES = 4 << 20
+ARRAY_BYTES = 16 << 20
 STEP_S = 0.02
 
 
@@ -16,12 +16,16 @@ def function(part: samestep.Part) -> dict[str, float]:
     return {"x": float(part.ids.sum())}
 
 
-times, size = sys.argv[1], int(sys.argv[2])
-arrays = [np.ones(ARRAY_BYTES // 4, np.float32) for _ in range(size // ARRAY_BYTES)]
+times, size, named = sys.argv[1], int(sys.argv[2]), set(map(int, sys.argv[3:]))
+random = np.random.default_rng(0)
+arrays = [random.random(ARRAY_BYTES // 4, np.float32) for _ in range(size // ARRAY_BYTES)]
 data = samestep.Manifest.from_counts([10**9])
 with samestep.join(data, seed=7, global_batch=64, state={"arrays": arrays}) as job:
     for step, total in job.map_reduce(function):
-        arrays[step.number % len(arrays)][0] = total["x"]
+        for array in arrays:
+            array[:: 1 << 18] = total["x"]  # Every block changes.
+        if step.number + 1 in named:
+            job.checkpoint("timed")
         if job.rank == 0:
             with open(times, "a") as file:
                 file.write(f"{step.number} {time.time():.6f}\n")

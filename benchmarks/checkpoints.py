@@ -1,56 +1,130 @@
-"""Measures how long a periodic checkpoint, and a comparison of the ranks' states, hold up a job."""
+"""Measures checkpoints in a shared folder, beside torch.distributed.checkpoint and a raw write."""
 
+import os
+import re
+import shutil
+import subprocess
+import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
 
 import launch
 import numpy as np
+import psutil
 from options import parse_size, parser, positive
 from recovery import Job
-from report import read_ticks
+from report import family, read_ticks
 
-COMPARED_EVERY = 64  # Steps, for a state of 64 MiB or more.
+NAMED_EVERY = 50  # Steps. Such a step lasts until its checkpoint counts.
+DEFAULT_INTERVAL_S = 300
 
 
-def saved_steps(job: Job) -> set[int]:
-    files = (job.folder / "run").rglob("step-*.safetensors")
-    return {int(file.name.split("-")[1]) for file in files} - {0}
+def show(label: str, *values: float) -> None:
+    spread = f" ({min(values):.2f} to {max(values):.2f})" if values[1:] else ""
+    print(f"| {label} | {np.median(values):.2f}{spread} |", flush=True)
+
+
+def raw_write_s(folder: Path, size: int, writers: int) -> float:
+    data = np.random.default_rng(0).bytes(size // writers)
+
+    def write(number: int) -> None:
+        with open(folder / f"{began}-{number}", "wb") as file:
+            file.write(data)
+            os.fsync(file.fileno())
+
+    began = time.monotonic()
+    with ThreadPoolExecutor(writers) as pool:
+        list(pool.map(write, range(writers)))
+    return time.monotonic() - began
+
+
+def torch_s(folder: Path, size: int, ranks: int, repeats: int) -> list[float]:
+    run = [sys.executable, "-m", "torch.distributed.run", "--standalone", "--local-addr=127.0.0.1"]
+    script = map(str, (launch.HERE / "checkpoint_peer.py", folder, size, repeats))
+    command = [*run, f"--nproc-per-node={ranks}", *script]
+    output = subprocess.check_output(command, env=launch.environment(), text=True)
+    return list(map(float, re.findall(r"seconds (\S+)", output)))
+
+
+def bytes_moved(job: Job, counter: str) -> int:
+    return sum(getattr(each.io_counters(), counter) for each in family(job.process))
+
+
+def memory(job: Job) -> int:
+    """The job's private pages, and the whole host's shared ones."""
+    total: int = psutil.virtual_memory().shared
+    for process in family(job.process):
+        with suppress(psutil.NoSuchProcess):
+            total += (info := process.memory_info()).rss - info.shared
+    return total
+
+
+def lost_s(job: Job, steps: list[int]) -> list[float]:
+    ticks = dict(read_ticks(job.folder / "times"))
+    periods_s = {step: at - ticks[step - 1] for step, at in ticks.items() if step}
+    return [periods_s[step] - float(np.median(list(periods_s.values()))) for step in steps]
+
+
+def save_and_stop(job: Job, named: list[int], size: int) -> None:
+    job.wait_for_steps(NAMED_EVERY // 2)
+    written, samples = bytes_moved(job, "write_chars"), [memory(job)]
+    while len(job.ticks()) < named[-1] + NAMED_EVERY // 2 and job.process.poll() is None:
+        time.sleep(0.05)
+        samples.append(memory(job))
+    written = bytes_moved(job, "write_chars") - written
+    show("A checkpoint counts after, s", *lost_s(job, named))
+    show("Written for one, states", written / size / len(named))
+    show("Further memory on all machines, states", (max(samples) - min(samples)) / size)
+    began = time.monotonic()
+    job.process.terminate()
+    assert job.process.wait() == 75
+    show("From SIGTERM to the exit, s", time.monotonic() - began)
+
+
+def resume(job: Job, size: int, repeats: int) -> None:
+    job.wait_for_steps(5)
+    show("Read at a resume, states", bytes_moved(job, "read_chars") / size)
+    first, saved = len(job.ticks()) + 1, set[int]()
+    while len(saved) < repeats:
+        job.wait_for_steps(10)
+        steps = (int(file.name.split("-")[1]) for file in job.folder.glob("shared/step-*"))
+        saved.update(step for step in steps if step > first)
+    job.wait_for_steps(2)
+    stalls_s = lost_s(job, sorted(saved))
+    show("A periodic one holds up its step, s", *stalls_s)
+    show("The same, % of the default interval", *(100 * x / DEFAULT_INTERVAL_S for x in stalls_s))
 
 
 def main() -> None:
     own = parser(__doc__)
-    own.add_argument("--workers", type=positive, default=4)
-    own.add_argument("--size", type=parse_size, default="512MiB", help="of the state")
-    own.add_argument("--every", type=float, default=4, help="seconds between checkpoints")
-    own.add_argument("--repeats", type=positive, default=5, help="checkpoints")
+    own.add_argument("--machines", type=positive, default=4, help="of one worker each")
+    own.add_argument("--size", type=parse_size, default="1024MiB", help="of the state")
+    own.add_argument("--every", type=float, default=3, help="seconds between periodic checkpoints")
+    own.add_argument("--repeats", type=positive, default=3, help="checkpoints of each kind")
     given = own.parse_args()
+    size, machines, repeats = given.size, given.machines, given.repeats
+    named = [NAMED_EVERY * (number + 1) for number in range(repeats)]
 
+    print("| What | Median |\n| --- | --- |")
     with launch.scratch() as folder:
-        run = [launch.SAMESTEP, "run", f"--dir={folder / 'run'}", f"--workers={given.workers}"]
-        script = [str(launch.HERE / "checkpoint_worker.py"), str(folder / "times"), str(given.size)]
-        job, saved = Job([*run, f"--checkpoint-every={given.every}", *script], folder), set()
+        show("The raw write, s", *(raw_write_s(folder, size, machines) for _ in range(repeats)))
+    with launch.scratch() as folder:
+        show("torch.distributed.checkpoint, s", *torch_s(folder / "torch", size, machines, repeats))
+        shutil.rmtree(folder / "torch")
+        run = [launch.SAMESTEP, "run", f"--dir={folder / 'run'}", f"--machines={machines}"]
+        run += [f"--checkpoint-dir={folder / 'shared'}", "--no-self-test"]
+        script = list(
+            map(str, (launch.HERE / "checkpoint_worker.py", folder / "times", size, *named))
+        )
+        job = Job([*run, *script], folder)
         try:
-            while len(saved) <= given.repeats:  # The last one only ends the measurement.
-                job.wait_for_steps(1)
-                time.sleep(0.5)
-                saved |= saved_steps(job)
+            save_and_stop(job, named, size)
+            job = Job([*run, f"--checkpoint-every={given.every}", *script], folder)
+            resume(job, size, repeats)
         finally:
             job.end()
-        ticks = dict(read_ticks(folder / "times"))
-
-    steps = sorted(saved)
-    periods_s = {step: ticks[step] - ticks[step - 1] for step in range(steps[0], steps[-1])}
-    normal_s = np.median(list(periods_s.values()))
-    lost_s = {step: period_s - normal_s for step, period_s in periods_s.items()}
-    compared = [step for step in lost_s if step % COMPARED_EVERY == 0 and step not in saved]
-    others_s = sum(lost_s[step] for step in lost_s.keys() - saved - set(compared))
-    print(f"A normal step takes {normal_s * 1000:.1f} ms.\n")
-    print("| Time lost | ms | ms for each MiB |\n| --- | --- | --- |")
-    for label, seconds in {
-        "In a checkpoint's step": np.median([lost_s[step] for step in steps[:-1]]),
-        "In the steps until the next, noise included": others_s / (len(steps) - 1),
-        "In a step that compares the states": np.median([lost_s[step] for step in compared]),
-    }.items():
-        print(f"| {label} | {seconds * 1000:.0f} | {seconds * 1000 / (given.size / 2**20):.3f} |")
 
 
 if __name__ == "__main__":

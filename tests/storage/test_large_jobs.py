@@ -4,8 +4,11 @@ import re
 from pathlib import Path
 
 import pytest
+from safetensors.numpy import load_file
 
 from samestep import load_state
+from samestep.core.blocks import block_of
+from samestep.core.errors import DataError
 
 SCRIPT = Path(__file__).with_name("large_job.py")
 MIB = 1 << 20
@@ -38,3 +41,22 @@ def test_every_tool_works_and_a_damaged_block_costs_only_a_replay(shell, shared)
     ]
     assert len(final[0]) == len(final[1]) == 1
     assert (load_state(shell.folder / "run")["w"] == load_state(shell.folder / "plain")["w"]).all()
+
+
+def test_one_key_is_read_without_the_rest_and_is_exported(shell):
+    run(shell, "run", 1)
+    whole = load_state(shell.folder / "run")
+    shell.run("export", "run", "-o", "all.safetensors")
+    for start in range(0, 5 * MIB, 2 * MIB):
+        name = block_of(whole["frozen"][start : start + 2 * MIB].view("u1")).digest.hex()
+        for path in shell.folder.rglob(f"{name}.*"):
+            path.unlink()
+    with pytest.raises(DataError, match="of the checkpoint of step 12 is missing"):
+        load_state(shell.folder / "run", keys=["frozen"])
+    part = load_state(shell.folder / "run", keys=["w", "count"])
+    assert list(part) == ["w", "count"] and part["count"] == 12 and (part["w"] == whole["w"]).all()
+    shell.run("export", "run", "-o", "w.safetensors", "--key", "w")
+    for file, names in ("all", {"frozen", "w"}), ("w", {"w"}):
+        found = load_file(shell.folder / f"{file}.safetensors")
+        assert found.keys() == names and all((found[x] == whole[x]).all() for x in names)
+    assert "has no key 'x'" in shell.run("export", "run", "-o", "x", "--key", "x", code=2).err

@@ -37,6 +37,10 @@ _ANNOTATIONS: dict[str, object] = {
     "keep_checkpoints": Annotated[
         int, Option(min=2, help="Checkpoints to keep, besides the initial one.")
     ],
+    "keep_older": Annotated[
+        int,
+        Option(min=0, max=10, help="Also keep some that are 1, 4, 16 ... hours old: so many ages."),
+    ],
     "keep_every": Annotated[
         int | None,
         Option(min=1, metavar="STEPS", help="Also keep a checkpoint of every so many steps."),

@@ -37,6 +37,7 @@ COMMANDS = {
     "replay": "replay",
     "diff": "diff",
     "fork": "fork",
+    "export": "export",
     "timeline": "timeline",
 }
 # For these commands, everything after the script's name is the script's own argument.

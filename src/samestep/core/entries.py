@@ -106,6 +106,7 @@ class Policy(Record, frozen=True):
     # loses whatever else it has collected. Use it to try a program. See journal/recover-origin.md.
     self_test_new_job: bool = False
     recover: Recover = Recover.LATEST
+    keep_older: int = 0  # See `Retention.older`. Versions up to 0.4 kept none.
 
     @property
     def heartbeat_s(self) -> float:

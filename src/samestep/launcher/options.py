@@ -27,6 +27,7 @@ class AgentOptions:
     machine_timeout: float = _DEFAULT.machine_timeout_s
     checkpoint_every: float = _DEFAULT.checkpoint_every_s
     keep_checkpoints: int = _DEFAULT.keep_checkpoints
+    keep_older: int = 3
     keep_every: int | None = None
     recover: Recover = _DEFAULT.recover
     self_test: bool = False
@@ -58,6 +59,7 @@ class AgentOptions:
             machine_timeout_s=self.machine_timeout,
             checkpoint_every_s=self.checkpoint_every,
             keep_checkpoints=self.keep_checkpoints,
+            keep_older=self.keep_older,
             until=self.until,
             replay_from=self.replay_from,
             keep_every=self.keep_every,

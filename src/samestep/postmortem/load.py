@@ -3,17 +3,20 @@
 import os
 import sys
 import warnings
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Any
 
-import numpy as np
+from numpy.lib.array_utils import byte_bounds
 
 from samestep.core.errors import DataError, Exit, UsageError, trying_to
 from samestep.core.order.steps import whole_number
+from samestep.core.reduce.combine import Bytes
 from samestep.core.reduce.spec import spell
 from samestep.protocol.history import History
-from samestep.state.state import decode, unversioned
+from samestep.state.state import arrays_under, decode, unversioned
 from samestep.storage.archive import Archive
+from samestep.storage.checkpoint_reader import new_bytes
 from samestep.storage.claims import FolderClaim
 from samestep.storage.run_files import RunFiles
 from samestep.system.paths import Location
@@ -21,13 +24,34 @@ from samestep.system.patience import tries
 from samestep.worker.seen import seen
 
 
-def load_state(run: str | os.PathLike[str], step: int | str | None = None) -> dict[Any, Any]:
+def load_state(
+    run: str | os.PathLike[str], step: int | str | None = None, *, keys: Iterable[Any] | None = None
+) -> dict[Any, Any]:
     """The state as of entering `step`, or else the newest that the ledger names.
 
     `run` is a job's `--dir` or `--checkpoint-dir`. A string for `step` is a name that the program
     gave to `job.checkpoint`. Each object's `state_dict()` stands in its place. Tensors come back
-    as tensors if torch has been imported, and as arrays otherwise.
+    as tensors if torch has been imported, and as arrays otherwise. With `keys`, only those keys of
+    the state are read.
     """
+    if isinstance(keys, str):
+        raise UsageError(f"keys must be a list, such as [{keys!r}]")
+    keys = None if keys is None else list(keys)
+    snapshot = read_snapshot(run, step, keys)
+    if lacking := [x for x in unversioned(snapshot) if keys is None or x in map(str, keys)]:
+        print(
+            f"samestep: the release that wrote this checkpoint did not save the layers' versions "
+            f"of {lacking}. Some layers, such as quantization observers, load other values without "
+            "them, so first set `saved._metadata = model.state_dict()._metadata`",
+            file=sys.stderr,
+        )
+    return decode(snapshot, keys)
+
+
+def read_snapshot(
+    run: str | os.PathLike[str], step: int | str | None, keys: Sequence[Any] | None
+) -> Bytes:
+    """With `keys`, the other keys' bytes are left unset, and take no memory."""
     files = RunFiles(Path(run))
     history, store = _current_history(files, step), files.checkpoints()
     known = history.checkpoints
@@ -49,7 +73,7 @@ def load_state(run: str | os.PathLike[str], step: int | str | None = None) -> di
         )
         if asked is None or isinstance(asked, str):
             raise UsageError(f"{doubt}. Resume the job, or ask for a step by number")
-        warnings.warn(doubt, stacklevel=2)
+        warnings.warn(doubt, stacklevel=3)
     found = [file for file in store.paths() if file[0] in known and file in known[file[0]].files]
     kept = {at for at, _ in found}
     if step not in kept:  # It is an error, so that an older model never passes for the newest.
@@ -59,15 +83,14 @@ def load_state(run: str | os.PathLike[str], step: int | str | None = None) -> di
         )
     *firsts, last = (file for file in known[step].files if file in found)
     file = next((each for each in firsts if store.sound_copy(*each)), last)
-    snapshot = store.load(*file, lambda size: np.empty(size, np.uint8))
-    if keys := unversioned(snapshot):
-        print(
-            f"samestep: the release that wrote this checkpoint did not save the layers' versions "
-            f"of {keys}. Some layers, such as quantization observers, load other values without "
-            "them, so first set `saved._metadata = model.state_dict()._metadata`",
-            file=sys.stderr,
-        )
-    return decode(snapshot)
+    if keys is None:
+        return store.load(*file, new_bytes)
+    reader = store.open(*file)
+    reader.read(snapshot := new_bytes(reader.size), [range(8)])
+    reader.read(snapshot, [range(8 + int.from_bytes(snapshot[:8].tobytes(), "little"))])
+    base, bounds = snapshot.ctypes.data, map(byte_bounds, arrays_under(snapshot, keys).values())
+    reader.read(snapshot, [range(low - base, high - base) for low, high in bounds])
+    return snapshot
 
 
 def _current_history(files: RunFiles, step: int | str | None) -> History:

@@ -397,7 +397,12 @@ class History:
             index,
             latest=self.view.policy.keep_checkpoints,
             usable=self.cursor if self.cursor == self.limit else provable,
-            pinned=(0, self.origin, *self.named.values()),
+            pinned=(
+                0,
+                self.origin,
+                *self.named.values(),
+                *self.retention.older(self.view.policy.keep_older),
+            ),
             reach=(provable, self.matching.upto, *(nan.sound for nan in self.checks.nans)),
         )
 

@@ -12,6 +12,7 @@ from samestep.core.entries import Checkpoint
 
 File = tuple[int, int]
 """A checkpoint's step and digest."""
+HOUR_S = 3600
 
 
 class Retention:
@@ -20,6 +21,7 @@ class Retention:
         self.settled = True  # Whether a commit can release none of them.
         self._released_by: dict[File, int] = {}  # The index of the entry that did.
         self._last_written = 0  # A replay's checkpoint is older than others, and as much wanted.
+        self._began_at = 0.0
 
     def needs(self, file: File, *, entries: int) -> bool:
         """Whether the ledger, or a copy that has at least so many of its entries, needs it."""
@@ -32,9 +34,25 @@ class Retention:
         return released.union(*(each.files for each in self.kept.values()))
 
     def add(self, index: int, checkpoint: Checkpoint) -> None:
+        self._began_at = self._began_at or checkpoint.time
         if checkpoint.step in self.kept:
             self._release(index, checkpoint.step)
         self.kept[checkpoint.step], self._last_written = checkpoint, checkpoint.step
+
+    def older(self, ages: int) -> set[int]:
+        """The first checkpoints of the last two hours that have any, then of 4 hours, and so on.
+
+        Only periods in which the job ran count, so a pause of a week releases nothing.
+        """
+        steps: set[int] = set()
+        for age in range(ages):
+            firsts: dict[float, int] = {}
+            for step in sorted(self.kept):
+                firsts.setdefault(
+                    (self.kept[step].time - self._began_at) // (HOUR_S * 4**age), step
+                )
+            steps.update(list(firsts.values())[-2:])
+        return steps
 
     def review(
         self, index: int, *, latest: int, usable: int, pinned: Iterable[int], reach: Iterable[int]

@@ -51,18 +51,8 @@ def write(
 
     With `share`, only that share's blocks follow the header.
     """
-    # The format allows no gaps, so only widest-first keeps every array aligned.
-    names = sorted(arrays, key=lambda name: -arrays[name].itemsize)
-    entries: dict[str, Any] = {METADATA: dict(metadata)}
-    end = 0
-    for name in names:
-        array = arrays[name]
-        start, end = end, end + array.nbytes
-        entries[name] = {
-            "dtype": DTYPE_NAMES[array.dtype],
-            "shape": array.shape,
-            "data_offsets": (start, end),
-        }
+    entries = entries_of(arrays, metadata)
+    names = list(entries)[1:]
     prefix = head_of(entries)
     spans, own = share_of([arrays[name].nbytes for name in names], share)
     low, high = (spans[own[0]].start, spans[own[-1]].stop) if own else (0, 0)
@@ -76,6 +66,23 @@ def write(
             pairs += _run_of(array, (first - start) // array.itemsize, target)
     copy(pairs)
     return buffer
+
+
+def entries_of(arrays: Mapping[str, NDArray[Any]], metadata: Mapping[str, str]) -> dict[str, Any]:
+    """The header: the metadata, and then the arrays in the file's order."""
+    # The format allows no gaps, so only widest-first keeps every array aligned.
+    names = sorted(arrays, key=lambda name: -arrays[name].itemsize)
+    entries: dict[str, Any] = {METADATA: dict(metadata)}
+    end = 0
+    for name in names:
+        array = arrays[name]
+        start, end = end, end + array.nbytes
+        entries[name] = {
+            "dtype": DTYPE_NAMES[array.dtype],
+            "shape": array.shape,
+            "data_offsets": (start, end),
+        }
+    return entries
 
 
 def _run_of(source: NDArray[Any], first: int, target: NDArray[Any]) -> Pairs:

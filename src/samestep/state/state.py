@@ -11,7 +11,7 @@ those lie apart, under the key `MODES`.
 
 import json
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import ExitStack
 from typing import Any, NamedTuple
 
@@ -331,14 +331,43 @@ class State:
             raise UsageError("the state contains itself, so it cannot be saved") from None
 
 
-def decode(buffer: Any) -> dict[Any, Any]:
+def decode(buffer: Any, keys: Sequence[Any] | None = None) -> dict[Any, Any]:
     """A snapshot as plain values, with each object's `state_dict()` in the object's place.
 
     Tensors come back as tensors if torch has been imported, and as arrays otherwise.
     """
     tree, arrays, _, _, versions, *_ = _read(buffer)
-    values: dict[Any, Any] = VersionedBuilder(arrays, versions).build(tree)
+    arrays = arrays if keys is None else arrays_under(buffer, keys)  # No others have been read.
+    values: dict[Any, Any] = VersionedBuilder(arrays, versions).build(_only(tree, keys))
     return values
+
+
+def arrays_under(buffer: Any, keys: Sequence[Any] | None) -> Arrays:
+    """Views of the arrays that `decode` needs for these keys. It looks only at the header."""
+    found, names = _read(buffer), []
+    todo = [_only(found.tree, keys)]
+    while todo:
+        match todo.pop():
+            case ["array" | "tensor", str(name), str(), list()] | [
+                "bytes" | "bytearray",
+                str(name),
+                *_,
+            ] if name in found.arrays:
+                names.append(name)
+            case ["sparse", list(stored), list(), _]:
+                names += (each[0] for each in stored)
+            case list(items):
+                todo += reversed(items)
+    return {name: found.arrays[name] for name in names}
+
+
+def _only(tree: Node, keys: Sequence[Any] | None) -> Node:
+    if keys is None:
+        return tree
+    known = [Builder({}).build(key) for key, _ in tree[1]]
+    if absent := [key for key in keys if key not in known]:
+        raise UsageError(f"the state has no key {absent[0]!r}. Its keys are {known}")
+    return [tree[0], [x for key, x in zip(known, tree[1], strict=True) if key in keys], *tree[2:]]
 
 
 def unversioned(buffer: Any) -> list[str]:
