@@ -4,7 +4,8 @@ import ml_dtypes
 import numpy as np
 import pytest
 
-from samestep.state.digest import plain_values, survey
+from samestep.state.digest import survey
+from samestep.state.setup import plain_values
 
 
 @pytest.mark.parametrize("dtype", ["f2", "f4", "f8", "c8", "c16", "g", ">f4", ml_dtypes.bfloat16])

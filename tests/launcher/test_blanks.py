@@ -1,6 +1,7 @@
 """A role that is forked from its launcher looks like one that is a new interpreter."""
 
 import os
+import sys
 from pathlib import Path
 
 import pytest
@@ -27,3 +28,19 @@ def test_first_roles_are_forks_unless_each_process_has_a_hook_to_run(shell, has_
         assert (stack_of(pid) != stack_of(job.process.pid)) == has_hook
     (shell.folder / "gate").touch()
     job.ends_with(0)
+
+
+OWNS_A_FOLDER = """
+import atexit, os, tempfile
+from samestep.launcher.blanks import fork_blanks
+
+atexit.register(print, "cleaned up")
+with tempfile.TemporaryDirectory() as folder:
+    (blank,) = fork_blanks(1, ())
+    blank.link.close()
+    print(os.waitpid(blank.pid, 0)[1], os.path.exists(folder))
+"""
+
+
+def test_a_fork_leaves_the_launchers_clean_up_to_the_launcher(shell):
+    assert shell.run("-c", OWNS_A_FOLDER, program=[sys.executable]).out == "0 True\ncleaned up\n"

@@ -58,6 +58,7 @@ def _live(launcher: int, link: socket.socket, inherit: Collection[int]) -> NoRet
     try:
         die_with(launcher)
         os.setsid()
+        atexit._clear()  # One of these may delete a temporary folder that the launcher still needs.
         for each in {*map(int, os.listdir("/proc/self/fd"))} - {0, 1, 2, link.fileno(), *inherit}:
             os.closerange(each, each + 1)
         try:
