@@ -71,6 +71,54 @@ wait for more. Tried both ways against 0.4.0: this side logs the cause, and the 
 
 With glibc's own settings that payload takes 2,000 µs. Only agents send payloads.
 
+## The exchange between agents
+
+These are steps of 64 MiB from four agents over loopback, on a 32-core AMD EPYC virtual machine that ran nothing else. Each is one run's
+median in ms, and the rows of a table took turns. The goals were twice Gloo's speed with one worker an agent, and 1.15 times 0.3.0's time with eight.
+
+A worker still copied its results then, so a switch left that copy out. `experiments/exchange_switches.patch` has the other switches.
+
+| | One worker each | Eight |
+| --- | --- | --- |
+| Gloo | 78.5, 77.9, 68.1 | |
+| 0.3.0 (d97963f), with no cipher and no codes | 35.9, 33.5, 36.7 | 63.1, 62.3, 65.1 |
+| Encrypted, with the worker's copy | 59.5, 52.5, 56.0 | |
+| **Encrypted, without it** | 44.2, 38.1, 38.7 | 65.0, 71.5, 65.6 |
+| And Reno in place of BBR | 42.6, 38.3, 35.7 | |
+| And each data thread confined to its own cores | 40.2, 37.3, 34.9 | |
+| And no checksums of partial sums, which the tag covers | 37.2, 36.9, 35.1 | |
+| And none of received results either | 38.7, 35.3, 38.1 | |
+| And results opened in the cache, then streamed to memory | 37.8, 38.3, 39.6 | |
+| And four threads, not eight | 48.4, 51.1, 45.6 | |
+| And chunks of 128 KiB | 38.7, 36.8, 38.5 | |
+| And chunks of 512 KiB | 38.9, 38.0, 40.5 | |
+| And 1 MiB in flight, not 4 | 38.3, 37.3, 38.7 | |
+
+On a second such machine, whose host was busier in the first two runs:
+
+| | One worker each | Eight |
+| --- | --- | --- |
+| 0.4.0, with its copy | 171.8, 126.9, 120.6 | 250.8, 238.0, 216.1 |
+| **Encrypted, without the copy** | 47.6, 47.7, 40.2 | 68.0, 69.8, 69.7 |
+| And confined | 47.8, 45.1, 38.6 | |
+| And confined, with no checksums of partial sums | 40.3, 45.6, 38.6 | 68.2, 73.4, 71.0 |
+| And sixteen threads | 42.1, 39.9, 41.0 | |
+| And threads that spin for 0.2 ms before they sleep | 44.1, 38.6, 38.4 | |
+
+No switch was kept. On a quiet host the best gain about 4%, which is less than runs differ by, and those two gained nothing with
+eight workers. That does not pay for a check less, or for spinning cores.
+
+A profile says why. A step of 39 ms is about 8 of meeting and committing, and 31 of exchange. It takes 0.77 s of CPU, which is 24 ms of all 32 cores:
+
+| The kernel's two copies | The cipher | Checksums | Sums | The rest, mostly TCP and waking threads |
+| --- | --- | --- | --- | --- |
+| 0.20 s | 0.14 | 0.08 | 0.06 | 0.29 |
+
+So even a free cipher would save under a fifth. `pyaegis`'s wider AEGIS would save at most two thirds of that, and was not built in.
+
+**Wrong guesses.** That the exchange would need tuning once it was encrypted. The interpreter's lock and the copy were nearly the whole loss.
+And that checksums cost nothing beside a cipher: on the Xeon one runs at 10 GB/s, against AEGIS's 8.
+
 ## Tests
 
 The old relay looked for a vector's plain bytes, and forged them so that the checksum held. No relay can find them now. In its place:

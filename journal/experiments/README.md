@@ -17,6 +17,7 @@ An experiment that is not listed runs at the commit that added it.
 | `evaluation_names.py` | e8ef7a9 |
 | `evaluation_storage.py` | e8ef7a9 |
 | `evaluation_ways.py` | 2231333 |
+| `exchange_switches.patch` | 7ecf74c |
 | `false_headers.py` | 7d42c5c |
 | `first_workers_load_themselves.patch` | 6eb21e0 |
 | `flat_step.patch` | f9cc2ee |
