@@ -236,3 +236,69 @@ def test_a_timer_on_an_object_is_not_taken_for_carried_data(shell):
     run(shell, workers=1)
     shell.run("fork", "run", "--at", 6, "--dir", "fork")
     assert result(run(shell, workers=1, folder="fork")) == 12
+
+
+WARM_UP = """
+count = 0
+def gradient(part): return {"g": np.ones(2) * len(part.ids) * (2 if count >= 50 else 1)}
+"""
+
+
+@pytest.mark.parametrize("balance", [False, True])
+def test_a_replaced_worker_has_the_data_that_its_step_function_reads(shell, balance):
+    loop = "count += 1; time.sleep(0.05)\nif (n, job.rank) == (5, 1): die_once()"
+    write(shell, before=WARM_UP, loop=loop, steps=80)
+    edit(shell, "state=state", f"state=state, balance={balance}")
+    assert result(run(shell, "--machines", 3, "--keep-every", 4, workers=1)) == 110
+
+
+def test_an_added_machine_has_the_data_that_its_step_function_reads(shell):
+    loop = """
+        count += 1
+        if n == 5 and once("asked"):
+            subprocess.Popen([sys.executable, *"-m samestep resize --dir run --machines 3".split()])
+        if n > 5 and job.world_size < 3: time.sleep(0.5)
+    """
+    after = "print('size', job.world_size)"
+    write(shell, before="import subprocess" + WARM_UP, loop=loop, after=after, steps=60)
+    done = run(shell, "--machines", 2, "--spares", 1, workers=1)
+    assert (result(done), "size 3" in done.out) == (70, True)
+
+
+def test_losses_and_what_the_step_function_collects_cost_a_fault_no_replay(shell):
+    before = """
+        losses, rows = [], []
+        def gradient(part):
+            rows.extend(part.ids)
+            return {"g": np.ones(2) * len(part.ids)}
+    """
+    loop = PASSES + "losses.append(n)\nif (n, job.rank) == (9, 1): die_once()"
+    write(shell, before=before, loop=loop)
+    run(shell, "--until", 4, workers=3, code=75)
+    assert run(shell, workers=3).out.count("pass 5") == 3
+
+
+def test_data_that_an_edit_has_renamed_is_refused_until_it_is_rebuilt(shell):
+    write(shell, before="count = 0", loop=COUNT)
+    run(shell, "--until", 6, workers=1, code=75)
+    edit(shell, "count ", "tally ")
+    assert "no worker is left that has `count`" in run(shell, workers=1, code=2).err
+    assert result(run(shell, "--recover", "origin", workers=1)) == 112
+
+
+def test_a_share_that_is_computed_after_join_follows_a_resize(shell):
+    write(shell, loop="state['w'] += each * job.world_size + mine - job.rank - 14")
+    shares = "each = 6 * len(state['w']) // job.world_size; mine = len(state['w']) + job.rank"
+    edit(shell, "for step, total in", f"{shares}\n    for step, total in")
+    run(shell, "--until", 6, workers=1, code=75)
+    assert result(run(shell, workers=2)) == 12
+
+
+@pytest.mark.xfail(strict=True, reason="ranks-own-data-lost")
+@pytest.mark.parametrize("fault", ["a kill", "a shrink"])
+def test_no_job_ends_without_the_rows_that_a_rank_has_collected(shell, fault):
+    loop = "if job.rank == job.world_size - 1: rows.append(n)\n"
+    loop += "if (n, job.rank) == (3, 2): die_once()" * (fault == "a kill")
+    write(shell, before="rows = []", loop=loop, after="print(rows)")
+    run(shell, "--until", 6, workers=3, code=75)
+    assert str([*range(12)]) in run(shell, workers=3 if fault == "a kill" else 2).out

@@ -37,14 +37,15 @@ JOB = """
 class Job:
     def __init__(self, values):
         self.state, self.first_step, self.rank = State(values), run.first, run.rank
-        self.restarted = run.first > 0
+        self.restarted, self.world_size = run.first > 0, run.size
         if run.snapshot is not None:
             self.state.restore(run.snapshot)
         self.joined = AfterJoin(values)
 
     def steps(self):
         values = self.state.values
-        run.carried = Carried(values, run.saved, rank=run.rank, step=run.first, joined=self.joined)
+        place = dict(rank=run.rank, size=run.size, step=run.first, program=run.program)
+        run.carried = Carried(values, run.saved, joined=self.joined, **place)
         for run.step in range(run.first, 9):
             run.carried.look(surely=True)
             run.data[run.step] = run.carried.save()
@@ -74,8 +75,9 @@ class Program:
         self._path.write_text(HEAD + text)
         return self
 
-    def run(self, parent=None, first=0, *, saved=None, rank=0, **names):
-        run = SimpleNamespace(first=first, rank=rank, seen={}, data={}, states={})
+    def run(self, parent=None, first=0, *, saved=None, rank=0, size=1, **names):
+        run = SimpleNamespace(first=first, rank=rank, size=size, seen={}, data={}, states={})
+        run.program = hash(self._path.read_text())
         run.samestep_scratch, run.snapshot = True, parent and parent.states[first]
         run.saved = ([parent.data[first]] if parent else []) if saved is None else saved
         ours = {"__name__": "samestep.stand_in", "run": run, "np": np}
@@ -246,6 +248,11 @@ KEPT = {
         UNIX + "import csv; rows = csv.DictReader(f := open('f', newline=''))",
         "see(next(rows))\nif n == 8: f.close()",
     ),
+    "csv with no name for its file": (
+        UNIX + "import csv; rows = csv.reader(io.StringIO(pathlib.Path('f').read_text()))",
+        "see(next(rows))",
+    ),
+    "a mask": ("a = np.ma.array(np.ones(9), mask=[0] * 9)", "a[n] = np.ma.masked; see(a.sum())"),
     "files in memory": (
         "a, b, c = io.StringIO(), io.StringIO('abcdefghi'), io.BytesIO()",
         "print(n, file=a); c.write(b'x'); see(a.getvalue(), b.read(1), c.getvalue())",
@@ -515,6 +522,10 @@ UNSAVED = {
         "if not is_made: x, is_made = threading.Lock(), True\nx.locked()",
     ),
     "what a count says is there": ("k = 0", "if not k: x = threading.Lock()\nk += 1; x.locked()"),
+    "a library's generator": ("x = heapq.merge(range(50), range(50))", "next(x)"),
+    "a library's iterator": ("import shlex; x = shlex.shlex('a\\n' * 99)", "next(x)"),
+    "a seed that has spawned": ("x = np.random.SeedSequence(0)", "x.spawn(1)"),
+    "another closure": ("def f(k): return lambda: k\nx = f(1)", "x()\nif n == 1: x = f(2)"),
     "a number of the program's class": ("class N(int): pass\nx = 0", "x = N(x + 1)"),
 }
 
@@ -563,11 +574,71 @@ def test_new_settings_beside_carried_data_are_kept(program):
     assert resumed.seen[3] == ["({'N': 10, 'k': 4}, {'N': 10, 'k': 4}, 4)"]
 
 
-def test_an_edited_program_gets_what_it_still_has(program, capsys):
+def test_an_edited_program_gets_what_it_still_has_and_the_rest_is_lost(program):
     unbroken = program.write(METER + "k, old = 0, []", "k += 1; old.append(Meter())").run()
     resumed = program.write("k = 0", "k += 1; see(k)").run(unbroken, 3)
-    assert (resumed.seen[3], resumed.carried.lost) == (["(4,)"], {})
-    assert "no place for the saved `old`" in capsys.readouterr().err
+    assert (resumed.seen[3], resumed.carried.lost) == (["(4,)"], {"old": ALL_STEPS})
+
+
+@pytest.mark.parametrize(
+    ("before", "inside"),
+    [
+        ("OLD = 0", "OLD += 1"),
+        ("", "if n in (0, 3): OLD = 0\nOLD += 1"),
+        ("a = argparse.Namespace(OLD=0)", "a.OLD += 1"),
+        ("a = {'OLD': 0}", "a['OLD'] += 1"),
+    ],
+)
+def test_data_that_is_renamed_is_lost_and_survives_any_other_edit(program, before, inside):
+    unbroken = program.write(before, inside).run()
+    assert not program.write(before, inside + "; see(n)").run(unbroken, 3).carried.lost
+    renamed = (each.replace("OLD", "NEW") for each in (before, inside))
+    assert program.write(*renamed).run(unbroken, 3).carried.lost
+
+
+def test_a_first_value_that_also_comes_from_the_size_is_lost_at_another_size(program):
+    program.write("", "see(n, x)", joined="x = state['lr'] * job.world_size").assert_resumes()
+    assert program.run(program.run(), 3, size=2).carried.lost == {"x": ALL_STEPS}
+
+
+@pytest.mark.parametrize("changes_at", [1, 2])
+def test_a_generator_comes_to_a_yield_that_other_data_chooses(program, changes_at):
+    before = (
+        "k = 0\ndef f():\n  for i in range(99):\n    if k: yield i\n    else: yield -i\ng = f()"
+    )
+    program.write(before, f"see(next(g))\nif n == {changes_at}: k = 1").assert_resumes()
+
+
+def test_arrays_and_keys_of_jax_are_restored(program):
+    pytest.importorskip("jax")
+    before = "import jax; keys, total = (jax.random.key(0), jax.random.PRNGKey(0)), 0.0"
+    inside = """
+        keys = [jax.random.fold_in(key, n) for key in keys]
+        total += jax.numpy.asarray(0.5)
+        see(keys, total)
+    """
+    program.write(before, inside).assert_resumes()
+
+
+@pytest.mark.parametrize("made", ["iter(loader)", "itertools.cycle(loader)", "forever()"])
+def test_the_place_in_a_data_loader_is_named_as_unsaved(program, made):
+    pytest.importorskip("torch")
+    before = "import torch; loader = torch.utils.data.DataLoader(range(99))\n"
+    before += f"def forever():\n  while True: yield from loader\nx = {made}"
+    assert program.write(before, "next(x)").run().carried.unsaved == ("x",)
+    assert program.write(before, "for _ in loader: pass").run().carried.unsaved == ()
+
+
+@pytest.mark.xfail(strict=True, reason="carried-set-changes-order")
+def test_a_set_keeps_its_order(program):
+    inside = "if not n: pool -= set(range(99)) - set(range(0, 99, 8))\nsee(pool.pop())"
+    program.write("pool = set(range(99))", inside).assert_resumes()
+
+
+@pytest.mark.xfail(strict=True, reason="unseen-data-lost-at-resume")
+def test_what_a_flag_says_has_been_done_to_a_library_is_done(program):
+    inside = "if not is_done: context.prec, is_done = 3, True\nsee(n, context.prec)"
+    program.write("context, is_done = decimal.Context(), False", inside).assert_resumes()
 
 
 def test_a_reading_of_another_boots_clock_is_not_restored(program, monkeypatch):

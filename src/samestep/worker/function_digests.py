@@ -17,6 +17,8 @@ from typing import Any
 import numpy as np
 
 from samestep.core.entries import digest_of
+from samestep.state.outside.census import has_identity, patiently
+from samestep.state.outside.changes import Reads
 from samestep.state.outside.kinds import attributes_of, is_own_code
 from samestep.system.own_code import is_own
 
@@ -43,13 +45,25 @@ def reads_digest(function: Any, rank: int) -> int:
     return digest_of((walk.found, rank if walk.names & _RANK_NAMES else None))
 
 
+def reached_by(function: Any) -> Reads:
+    walk = _Reach()
+    walk.names |= {"loss", "model", "_modules"}  # Those of `samestep.torch`, and of any layer.
+    for _ in range(2):  # An object may be met before the code that names its attributes.
+        walk.objects, walk.functions, todo = {}, set(), [function]
+        for value in islice(todo, _MOST_VALUES):
+            todo += walk.enter(value)
+    return Reads(set(walk.objects), walk.spelled, walk.variables)
+
+
 class _Walk:
     """Of an object it follows only the attributes that the code so far has named."""
 
     def __init__(self) -> None:
         self.found: list[object] = []
         self.names = {"__call__", "forward"}
-        self._seen: set[int] = set()
+        self.spelled: set[str] = set()  # Those of `names` that the code has.
+        self.variables: set[str] = set()
+        self.functions: set[int] = set()
 
     def visit(self, value: Any, depth: int) -> None:
         if len(self.found) > _MOST_VALUES:
@@ -80,18 +94,31 @@ class _Walk:
                 yield from (held[name] for name in sorted(self.names & held.keys()))
 
     def _read_by(self, function: FunctionType) -> Iterator[Any]:
-        if id(function) in self._seen:
+        if id(function) in self.functions:
             return
-        self._seen.add(id(function))
+        self.functions.add(id(function))
         if is_own(code := function.__code__):
             names, of_globals = _names(code)
             self.names |= names
+            self.spelled |= names
+            self.variables |= {*of_globals, *code.co_freevars}
             self.found.append(digest_of(_described(code)))
             yield from (function.__defaults__, function.__kwdefaults__)
             yield from map(function.__globals__.get, sorted(of_globals))
         for cell in function.__closure__ or ():  # A library's decorator keeps the function here.
             with suppress(ValueError):
                 yield cell.cell_contents
+
+
+class _Reach(_Walk):
+    objects: dict[int, Any]  # It holds them, so that no id is reused.
+
+    def enter(self, value: Any) -> list[Any]:
+        if id(value) in self.objects:
+            return []
+        cells = value.__closure__ or () if type(value) is FunctionType else ()
+        self.objects |= {id(each): each for each in (value, *cells, *type(value).__mro__)}
+        return [each for each in patiently(lambda: [*self._inside(value)]) if has_identity(each)]
 
 
 def _may_enter(value: Any) -> bool:

@@ -179,6 +179,7 @@ class Job:
             step.parts.streams.begin(BEFORE_PARTS)
             return body(step)
 
+        self._loop.self_check.expect_loop(body, self.world_size)
         return self._loop.steps(
             seeded, lambda value, _run: value, self._preparers(prepare, preparers)
         )
@@ -195,6 +196,7 @@ class Job:
 
         It is called once for each slot that has records. `prepare` is as in `steps`.
         """
+        self._loop.self_check.expect_loop(function, self.world_size)
         return self._loop.steps(
             partial(map_slots, function, self._order),
             lambda keys, run: {key: run.result(("", key)) for key in keys},

@@ -1,16 +1,20 @@
 """What a worker checks of its own state, and reports for the ranks to compare."""
 
 from collections.abc import Callable, Sequence
+from functools import partial
 
 from msgspec.structs import replace
 
+from samestep.core.entries import digest_of
 from samestep.core.errors import UsageError
 from samestep.core.messages.agents import Findings
 from samestep.state.digest import StateDigests, changed_names, survey
 from samestep.state.outside.after_join import AfterJoin
 from samestep.state.outside.carried import Carried
 from samestep.state.state import State
+from samestep.worker.function_digests import reached_by
 from samestep.worker.metrics import as_metrics, as_text, check_name
+from samestep.worker.start.environment import own_files
 from samestep.worker.step import Step
 
 _MAX_NAME_LENGTH = 200
@@ -39,12 +43,19 @@ class SelfCheck:
         self._step: Step | None = None  # The one whose pass is running.
         self._metrics: dict[str, float] = {}  # What the last pass left in `step.metrics`.
 
+    def expect_loop(self, function: object, world_size: int) -> None:
+        """`function` is the program's step function."""
+        self._function, self._world_size = function, world_size
+
     def begin_loop(self, saved: Sequence[bytes | None], rank: int, step: int) -> None:
         """`saved` has what each rank's `carried_bytes` gave for the restored checkpoint."""
         self._carried = Carried(
             self._values,
             saved,
             rank=rank,
+            size=self._world_size,
+            program=digest_of(sorted(own_files().reached.items())),
+            reads=partial(reached_by, self._function),
             step=step,
             joined=self._joined,
             firsts=self._state.first_values(),
@@ -111,6 +122,8 @@ class SelfCheck:
     def begin_pass(self, step: Step) -> None:
         self._names, self._step, self._searched = {}, step, False
         self._lost = {}
+        assert self._carried is not None
+        self._carried.begin_pass()
         self._state.modes.begin_pass()
 
     def end_pass(self) -> None:

@@ -8,7 +8,7 @@ halts until the user chooses.
 
 from collections.abc import Iterable, Sequence
 
-from samestep.core.carried import COPY, listed
+from samestep.core.carried import COPY, READ, listed
 from samestep.core.entries import Policy, Recover, StateSource
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Findings, Heartbeat, Trust
@@ -33,14 +33,21 @@ def is_lost(history: History, policy: Policy, start: int, kept: Iterable[Heartbe
     return _is_guarded(policy) and bool(_needed(history)) and all(lacks)
 
 
-def must_go_back(history: History, policy: Policy, start: int, kept: Sequence[Heartbeat]) -> bool:
-    """Whether these machines' workers lack any carried data, so that their state is not enough."""
+def is_needed_by_all(history: History, policy: Policy) -> bool:
+    """Whether a worker that got only a live state could contribute other bits, unnoticed."""
+    saved = history.checks.saved
+    return _is_guarded(policy) and (COPY in saved or READ in saved)
+
+
+def must_go_back(
+    history: History, policy: Policy, start: int, kept: Sequence[Heartbeat], machines: int
+) -> bool:
+    """Whether the state of those that are kept is not enough for a view of so many machines."""
     restores = [view.start for view in history.recent_views if view.source is not StateSource.LIVE]
     whole_up_to = max(history.checks.untouched, (restores or [history.restored_at])[-1])
     lacks_saved = bool(history.checks.saved) and min(_starts(start, kept)) > whole_up_to
-    if COPY in history.checks.saved and history.view and start > history.origin:
-        # A worker that got a live state would copy that one.
-        lacks_saved |= len(kept) < len(history.view.machines)
+    if is_needed_by_all(history, policy) and start > history.origin:
+        lacks_saved |= len(kept) < machines
         lacks_saved |= any(min(x.trust, default=Trust.NO_STATE) is Trust.NO_STATE for x in kept)
     return (lacks_saved and _is_guarded(policy)) or is_lost(history, policy, start, kept)
 

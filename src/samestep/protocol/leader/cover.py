@@ -25,6 +25,7 @@ from samestep.core.entries import Machine, Policy, Recover, StateSource, View
 from samestep.core.messages.agents import Heartbeat, Trust
 from samestep.protocol.history import History
 from samestep.protocol.layout import contributors
+from samestep.protocol.leader.carried import is_needed_by_all
 from samestep.protocol.leader.laggards import Laggards
 from samestep.protocol.leader.lateness import Lateness
 from samestep.protocol.leader.roster import Roster
@@ -43,6 +44,7 @@ def may_cover(history: History, policy: Policy) -> bool:
     balances &= history.sharding is None  # Every machine holds pieces, so none can be left out.
     settled = history.trial is None and history.broke_at is None and not history.finished
     settled &= history.view is None or history.view.ahead != history.cursor
+    balances &= not is_needed_by_all(history, policy)
     return balances and settled and history.cursor > 0 and policy.recover is not Recover.ORIGIN
 
 

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from samestep.core.carried import listed
+from samestep.core.carried import COPY, READ, listed
 from samestep.core.entries import Entry, Policy, Recover, Start, StateSource, Trial, View
 from samestep.core.reduce.spec import spell
 from samestep.protocol.agreement import changes
@@ -27,16 +27,25 @@ class Notices:
         yield from _about_entry(history, entry)
         yield from map(_turned_nan, history.checks.nans[self._nans :])
         if saved := [name for name in history.checks.saved if name not in self._saved]:
-            yield (
-                f"the program carries {listed(saved)} from one pass to the next, outside `state`. "
-                "Checkpoints hold such data, but a worker that is replaced while others live "
-                "begins it afresh"
-            )
+            yield _about_saved(history, history.checks.saved if READ in saved else saved)
         self._saved.update(saved)
         if fresh := [name for name in history.checks.unsaved if name not in self._unsaved]:
             yield _about_unsaved(history, fresh)
         self._nans = len(history.checks.nans)
         self._unsaved.update(fresh)
+
+
+def _about_saved(history: History, names: list[str]) -> str:
+    words = f"the program carries {listed(names)} from one pass to the next, outside `state`. "
+    if {COPY, READ}.isdisjoint(history.checks.saved):
+        return (
+            f"{words}Checkpoints hold such data, but a worker that is replaced while others live "
+            "begins it afresh"
+        )
+    return (
+        f"{words}Its step function may read some of that, so each new worker sends the job back "
+        "to a checkpoint, and `balance` waits for every machine. To avoid both, keep it in `state`"
+    )
 
 
 def _about_unsaved(history: History, names: list[str]) -> str:

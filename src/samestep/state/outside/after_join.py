@@ -31,7 +31,6 @@ from samestep.state.outside.samples import Sampler
 from samestep.state.outside.saved import Saved
 from samestep.system.own_code import is_own
 
-_OF_THE_PROCESS = {"first_step", "restarted"}
 _FORMS = {"shape", "ndim", "dtype", "device", "numel", "zeros_like", "ones_like", "empty_like"}
 _WRITES = {"append", "extend", "update", "copy_", "load_state_dict"}
 _DEFINITIONS = ast.FunctionDef, ast.AsyncFunctionDef, ast.ClassDef
@@ -44,6 +43,17 @@ class Source(Flag):
     STATE = auto()
     PROCESS = auto()
     FIRST_STEP = auto()
+    RANK = auto()
+    SIZE = auto()
+
+
+_OF_THE_JOB = {
+    "first_step": Source.PROCESS | Source.FIRST_STEP,
+    "restarted": Source.PROCESS,
+    "evaluate": Source.STATE,
+    "rank": Source.RANK,
+    "world_size": Source.SIZE,
+}
 
 
 @dataclass(eq=False)
@@ -94,13 +104,13 @@ class Reader:
         self._places: dict[tuple[int, str], tuple[Any, Source]] = {}
         self._read: set[ast.AST] = set()
 
-    def places(self) -> Iterator[tuple[Any, str]]:
+    def places(self) -> Iterator[tuple[Any, str, Source]]:
         """Each frame or object, with the key that holds something computed from the state."""
         for (_, key), (owner, source) in self._places.items():
-            if source is Source.STATE and (
+            if source & (Source.STATE | Source.PROCESS) is Source.STATE and (
                 type(owner) is not FrameType or self._is_used(owner, key)
             ):
-                yield owner, key
+                yield owner, key, source
 
     def _is_used(self, frame: FrameType, name: str) -> bool:
         """Whether any code that has yet to run reads the variable."""
@@ -166,9 +176,7 @@ class Reader:
                 return scope.sources.get(name, Source.NONE)
             case ast.Attribute(inner, name):
                 if is_ours(owner := self._value(inner, scope)) and owner is not ABSENT:
-                    first = Source.FIRST_STEP if name == "first_step" else Source.NONE
-                    source = Source.STATE if name == "evaluate" else Source.NONE
-                    return Source.PROCESS | first if name in _OF_THE_PROCESS else source
+                    return _OF_THE_JOB.get(name, Source.NONE)
                 return self._at(owner, name)
             case ast.Subscript(inner, ast.Constant(str(key))):
                 return self._at(self._value(inner, scope), f"[{key}")

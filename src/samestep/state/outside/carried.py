@@ -8,25 +8,25 @@ that later, and `restoring.py` makes the same changes in a process that has just
 """
 
 import sys
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
-from numbers import Number
+from numbers import Integral, Number
 from typing import Any
 
 import msgspec
 import numpy as np
 import xxhash
 
-from samestep.core.carried import ALL_STEPS, COPY, MOST_NAMED, NOTHING_SINCE, listed
-from samestep.state.outside.after_join import AfterJoin
-from samestep.state.outside.census import Census, Known, has_identity, leaves_of, parts_of
-from samestep.state.outside.changes import Change, Search
+from samestep.core.carried import ALL_STEPS, COPY, MOST_NAMED, NOTHING_SINCE, READ, listed
+from samestep.state.outside.after_join import AfterJoin, Source
+from samestep.state.outside.census import Census, Known, Path, has_identity, leaves_of, parts_of
+from samestep.state.outside.changes import Change, Reads, Search
 from samestep.state.outside.encoding import Encoder
 from samestep.state.outside.interpreter import CannotSave
 from samestep.state.outside.kinds import is_a
 from samestep.state.outside.links import Links, as_text
 from samestep.state.outside.parts import containers, objects, running
-from samestep.state.outside.parts.base import CANNOT_BE_SET
+from samestep.state.outside.parts.base import CANNOT_BE_SET, Elements, Items
 from samestep.state.outside.restoring import VERSION, Load, Restore, share_of
 from samestep.state.outside.roots import Relative, Root, find_roots
 from samestep.state.outside.samples import Sampler
@@ -41,6 +41,7 @@ class Carried:
 
     The loop begins at `step`. `saved` has what `save` gave on each rank, for that step.
     `firsts` are the state's values at `join`, and `links` are those of the worker that it copied.
+    `program` is a digest of the source, and `reads` says what the step function can reach.
     """
 
     def __init__(
@@ -49,10 +50,13 @@ class Carried:
         saved: Sequence[bytes | None] = (),
         *,
         rank: int = 0,
+        size: int = 1,
+        program: int = 0,
         step: int = 0,
         joined: AfterJoin | None = None,
         firsts: Iterable[Any] = (),
         links: str = "",
+        reads: Callable[[], Reads] = Reads,
     ) -> None:
         self.names: tuple[str, ...] = ()  # What a checkpoint would hold,
         self.unsaved: tuple[str, ...] = ()  # and what it would lack.
@@ -61,6 +65,11 @@ class Carried:
         self._values, self._census, self._modules = values, Census(), frozenset(sys.modules)
         self._since, self._chances, self._has_warned = step, 1, False
         self._unsaved_by_last_save: set[str] = set()
+        self._program, self._size, self._reads = program, size, reads
+        self._sources: dict[tuple[Path, str], Source] = {}  # Of what was computed after `join`.
+        self._whole_numbers: set[tuple[Path, str]] = set()  # Among those.
+        self._of_passes: set[str] | None = set()  # Labels, which are kept until the first pass.
+        self._of_body: set[str] = set()
 
         sampler = Sampler(Saved(values))
         reader = joined.read(sampler.saved) if joined else None
@@ -71,7 +80,8 @@ class Carried:
         self._links = Links(self._census, reached, [*firsts, *sampler.saved.by_name.values()])
         copies, sure = joined.copies.find(reached, sampler) if joined else ([], [])
         self._copy = {COPY} if copies else set()
-        places = [*(reader.places() if reader else ()), *((value, "") for value, _ in copies)]
+        places = list(reader.places() if reader else ())
+        places += ((value, "", Source.STATE) for value, _ in copies)
         first = self._carry_first_values(places, roots, sampler.saved)
         self._links.apply(links, roots, sampler.saved)
         self._restore(saved, rank, roots, sampler.saved, [each for _, each in sure])
@@ -86,6 +96,12 @@ class Carried:
         if looks := surely or self._chances % (1 << (self._chances // 8).bit_length()) == 0:
             self._search(whole=False)
         return looks
+
+    def begin_pass(self) -> None:
+        """What has changed before the first pass is the step function's own, such as a cache."""
+        if self._of_passes is not None:
+            self._search(whole=False)
+            self._of_passes = None
 
     def leave_loop(self) -> None:
         """The last checkpoint is then taken while the program runs other code."""
@@ -104,7 +120,9 @@ class Carried:
         lacking = search.unsaved | {f"what {str(x.path[0])[:-2]} had" for x in ended}
         if not (search.changes or lacking or search.left):
             return NOTHING_SINCE + b"%d" % self._since if self._since else b""
-        load = Load(self._since, search.changes, sorted(lacking), sorted(search.left))
+        load = Load(
+            self._since, search.changes, sorted(lacking), sorted(search.left), self._program
+        )
         data = bytes([VERSION]) + msgspec.msgpack.encode(load)
         if len(data) > _LARGE_BYTES and not self._has_warned:
             self._has_warned = True
@@ -127,8 +145,28 @@ class Carried:
             self._unsaved_by_last_save = search.unsaved
         unsaved = search.unsaved | self._unsaved_by_last_save
         self.unsaved = tuple(sorted(unsaved)[:MOST_NAMED])
-        self.names = tuple(sorted(_names(search.changes) - unsaved | self._copy)[:MOST_NAMED])
+        marks = self._copy | ({READ} if self._is_read(search) else set())
+        self.names = tuple(sorted(_names(search.changes) - unsaved | marks)[:MOST_NAMED])
         return search, set(roots)
+
+    def _is_read(self, search: Search) -> bool:
+        """Marks the changes. Returns whether the step function can reach one that a pass made."""
+        of_passes = []
+        for change in (each for each in search.changes if not each.is_quiet):
+            if source := self._sources.get((change.path, change.key)):
+                change.size = self._size if Source.SIZE in source else 0
+                continue
+            if self._of_passes is not None and change.label not in self._of_passes:
+                self._of_body.add(change.label)
+            change.is_bodys = change.label in self._of_body
+            of_passes += [] if change.is_bodys else [change]
+        reads = self._reads() if of_passes else Reads()
+        return any(reads.cover(*search.owners[each.path], each.key) for each in of_passes)
+
+    def _is_for_another_place(self, change: Change, *, is_one_ranks: bool) -> bool:
+        """Whether it was computed after `join` from another world size or rank."""
+        source = self._sources.get((change.path, change.key), Source.NONE)
+        return change.size not in (0, self._size) or (is_one_ranks and Source.RANK in source)
 
     def _restore(
         self,
@@ -143,9 +181,20 @@ class Carried:
             return
         self._since = 0  # The job goes on only if nothing is lost, or the user accepts the loss.
         restore = Restore(self._census, roots, saved)
-        restore.prepare(share.common, are_own=False)
-        restore.prepare(share.own, are_own=True)
+        self._of_passes = {x.label for x in (*share.own, *share.common) if not x.is_bodys}
+        is_edited = share.program != self._program
+        for changes, are_own in (share.common, False), (share.own, True):
+            fitting, is_one_ranks = [], not are_own and share.givers == 1
+            for change in changes:
+                if self._is_for_another_place(change, is_one_ranks=is_one_ranks):
+                    if (change.path, change.key) in self._whole_numbers:
+                        continue  # Such as the bounds of a rank's share.
+                    restore.failed.update([change.name] if change.size else [])
+                fitting.append(change)
+            restore.prepare(fitting, are_own=are_own, is_edited=is_edited)
         restore.apply()
+        if is_edited:  # Nothing shows whether it was removed, or renamed.
+            restore.failed |= restore.gone & _names(share.own)
         given = {(*x.path, x.key)[:2] for x in (*share.own, *share.common)}
         stale = {str(x.path[1]) for x in copies if x.path[:2] not in given and not share.afresh}
         lost = dict.fromkeys(sorted({*restore.failed, *share.unsaved, *stale}), ALL_STEPS)
@@ -162,12 +211,12 @@ class Carried:
             _say(f"this rank begins {listed(share.left)} afresh, since no checkpoint can hold that")
 
     def _carry_first_values(
-        self, places: Iterable[tuple[Any, str]], roots: dict[str, Root], saved: Saved
+        self, places: Iterable[tuple[Any, str, Source]], roots: dict[str, Root], saved: Saved
     ) -> list[tuple[Any, Known, str]]:
         """Has the numbers at these places saved, with those in their containers and layers."""
         frames = {id(root.value): self._census.roots[key] for key, root in roots.items()}
         todo, seen, found = list(places), set(), []
-        for owner, only in todo:
+        for owner, only, source in todo:
             known = frames.get(id(owner)) or self._census.find(owner, saved)
             if known is None or (known, only) in seen or (not only and saved.holds(owner)):
                 continue
@@ -176,15 +225,17 @@ class Carried:
                 known.kind = containers.Tensor()
             parts = parts_of(owner, known.kind, saved)
             if not only and not containers.is_container(known.kind):
-                todo += ((x, "") for x in parts.passages.values() if is_module(owner))
+                todo += ((x, "", source) for x in parts.passages.values() if is_module(owner))
                 continue
             for key, item in parts.values.items():
                 if only in ("", key) and not key.endswith(CANNOT_BE_SET):
                     leaves = leaves_of(item)
-                    todo += ((leaf, "") for _, leaf in leaves or () if has_identity(leaf))
+                    todo += ((x, "", source) for _, x in leaves or () if has_identity(x))
                     if leaves is None or any(is_a(leaf, Number | np.bool_) for _, leaf in leaves):
                         known.carried.add(key)
                         found.append((owner, known, key))
+                        self._sources[known.path, key] = source
+                        self._whole_numbers.update([(known.path, key)] * _is_whole(item))
         return found
 
     def _digest_first_values(self, first: list[tuple[Any, Known, str]], sampler: Sampler) -> None:
@@ -198,6 +249,13 @@ class Carried:
 
 def _names(changes: Iterable[Change]) -> set[str]:
     return {change.name for change in changes if not change.is_quiet}
+
+
+def _is_whole(item: Any) -> bool:
+    if type(item) is Elements:
+        return "int" in str(item.array.dtype) or "bool" in str(item.array.dtype)
+    leaves = item.ends() if type(item) is Items else [x for _, x in leaves_of(item) or ()]
+    return all(is_a(leaf, Integral) for leaf in leaves if is_a(leaf, Number))
 
 
 def _say(words: str) -> None:

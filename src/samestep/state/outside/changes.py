@@ -3,6 +3,7 @@
 from collections import deque
 from collections.abc import Collection
 from functools import partial
+from types import FrameType, FunctionType
 from typing import Any, NamedTuple
 
 import msgspec
@@ -22,14 +23,15 @@ from samestep.state.outside.census import (
 )
 from samestep.state.outside.encoding import Encoder
 from samestep.state.outside.interpreter import ABSENT, CannotSave
-from samestep.state.outside.kinds import is_a, is_scratch
-from samestep.state.outside.parts import containers, is_ours, iterators, running
+from samestep.state.outside.kinds import is_a, is_own_code, is_scratch
+from samestep.state.outside.parts import containers, is_ours, iterators, objects, running
 from samestep.state.outside.parts.base import (
     CANNOT_BE_SET,
     HOOKS,
     PLACE,
     UNREADABLE,
     Elements,
+    Kind,
     Parts,
 )
 from samestep.state.outside.plain import Node
@@ -51,10 +53,32 @@ class Change(msgspec.Struct, array_like=True):
     is_quiet: bool = False  # The user is not told of it.
     is_late: bool = False  # See `Known`.
     first_reading: str = ""  # What it began as, if that looked like a reading of a clock.
+    was_there: bool = False  # See `has_place`.
+    is_bodys: bool = False  # Whether the step function changes it.
+    size: int = 0  # The world size from which it was computed after `join`, if it was.
 
     @property
     def label(self) -> str:
         return ascii((*self.path, self.key))
+
+
+def has_place(owner: Any, known: Known, key: str) -> bool:
+    """Whether this part was there when the loop began, or is one of a script's variables."""
+    return key in known.marks or (type(owner) is FrameType and key in owner.f_code.co_names)
+
+
+class Reads(NamedTuple):
+    """What a function can reach."""
+
+    objects: Collection[int] = ()
+    names: Collection[str] = ()  # Of attributes and global variables.
+    variables: Collection[str] = ()
+
+    def cover(self, owner: Any, kind: Kind | None, key: str) -> bool:
+        if type(owner) is FrameType:
+            return key in self.variables
+        is_named = key in self.names or not key.isidentifier() or type(kind) is running.Generator
+        return is_named and (id(owner) in self.objects or type(kind) is objects.Globals)
 
 
 class Visit(NamedTuple):
@@ -70,6 +94,7 @@ class Search:
         self, census: Census, sampler: Sampler, modules: Collection[str], *, whole: bool
     ) -> None:
         self.changes: list[Change] = []
+        self.owners: dict[Path, tuple[Any, Kind | None]] = {}  # Those of the changes.
         self.unsaved: set[str] = set()
         self.left: set[str] = set()  # The names that have come to hold what is no data.
         self._census, self._sampler, self._saved, self._whole = (
@@ -162,6 +187,7 @@ class Search:
         saved, left = {}, []
         for key, item in changed.items():
             change = Change(title.of(key), known.path, key, None, key in parts.quiet, known.is_late)
+            change.was_there = has_place(visit.value, known, key)
             if key not in known.carried and clocks.follows(first := known.readings.get(key), item):
                 change.first_reading, change.is_quiet = repr(first), True
             try:
@@ -184,6 +210,7 @@ class Search:
             is_needed = not named.isdisjoint(_depending_on(key, visit, parts, changed))
             (self.unsaved if is_needed else self.left).add(title.of(key))
         known.carried |= named
+        self.owners[known.path] = visit.value, known.kind
         self.changes += saved.values()
 
     def _is_data(self, item: Any, mark: Any) -> bool:
@@ -192,8 +219,10 @@ class Search:
             return True
         if not self._is_missed(item):
             return False
+        is_own_function = type(item) is FunctionType and is_own_code(item)
+        kinds = (*_ARRAYS, objects.Function) if is_own_function else _ARRAYS
         for each in mark or ():
-            if type(each.kind) in _ARRAYS if type(each) is Known else _is_plain_data(each):
+            if type(each.kind) in kinds if type(each) is Known else _is_plain_data(each):
                 return True
         try:
             return self._sampler.has_data(item)

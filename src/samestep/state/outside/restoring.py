@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Sequence
+from contextlib import suppress
 from typing import Any, NamedTuple
 
 import msgspec
@@ -10,12 +11,13 @@ from samestep.core.carried import NOTHING_SINCE
 from samestep.core.errors import DataError
 from samestep.state import generators
 from samestep.state.outside.census import Census, Known, Path, parts_of
-from samestep.state.outside.changes import Change
+from samestep.state.outside.changes import Change, has_place
 from samestep.state.outside.decoding import Decoder
 from samestep.state.outside.kinds import is_a
 from samestep.state.outside.parts import containers, kind_of, objects
 from samestep.state.outside.parts.base import CONTENT, PLACE, YIELD, Items, Kind
-from samestep.state.outside.parts.running import Gone
+from samestep.state.outside.parts.running import Generator, Gone
+from samestep.state.outside.plain import NOT_PLAIN, plain_node
 from samestep.state.outside.roots import Root
 from samestep.state.outside.saved import Saved
 
@@ -29,6 +31,7 @@ class Load(msgspec.Struct, array_like=True):
     changes: list[Change]
     unsaved: list[str]
     left: list[str]  # See `Search`.
+    program: int = 0  # A digest of its source.
 
     def by_name(self) -> dict[str, list[Change]]:
         found = defaultdict(list)
@@ -61,6 +64,8 @@ class Share(NamedTuple):
     since: int  # The least of any rank.
     unsaved: list[str]
     left: list[str]
+    program: int
+    givers: int = 0  # How many ranks agree on `common`.
 
 
 def share_of(saved: Sequence[bytes | None], rank: int) -> Share | None:
@@ -72,7 +77,7 @@ def share_of(saved: Sequence[bytes | None], rank: int) -> Share | None:
     heads = {at: _since(data) for at, data in given.items()}
     since = min(heads.values())
     if heads.get(rank) == since:
-        return Share(own.changes, [], [], since, own.unsaved, own.left)
+        return Share(own.changes, [], [], since, own.unsaved, own.left, own.program)
     whole = list({bytes(given[at]): None for at, each in heads.items() if each == since})
     first = read_load(whole[0])
     encode, mine = msgspec.msgpack.encode, own.by_name()
@@ -89,6 +94,8 @@ def share_of(saved: Sequence[bytes | None], rank: int) -> Share | None:
         since,
         first.unsaved,
         first.left,
+        first.program,
+        list(heads.values()).count(since),
     )
 
 
@@ -99,8 +106,10 @@ def _since(data: bytes) -> int:
 
 
 def _are_apart(part: list[Change], whole: list[Change]) -> bool:
-    """Whether a list that was begun late is not the end of the whole one, as with a rank's rows."""
+    """Whether a list is a rank's own: the step function fills it, or the two end otherwise."""
     match part, whole:
+        case _, [Change(is_bodys=True, node=["items", _])]:
+            return True
         case [Change(node=["items", [*ours]])], [Change(node=["items", [*theirs]])]:
             is_plain = b"\xa3new" not in msgspec.msgpack.encode(ours)
             return is_plain and len(ours) < len(theirs) and ours[-1:] not in ([], theirs[-1:])
@@ -119,13 +128,17 @@ class Restore:
         self._decoders: list[Decoder] = []
         self._ready: list[tuple[Change, Any, Kind, Known | None, Any]] = []
 
-    def prepare(self, changes: list[Change], *, are_own: bool) -> None:
+    def prepare(self, changes: list[Change], *, are_own: bool, is_edited: bool = False) -> None:
         """Follows all paths now, since they lead through the program as it began."""
         self._decoders.append(decoder := Decoder(self._saved, self._finder.value_at))
         for change in changes:
             owner, kind, known = None, None, None
             try:
-                owner, kind, known = self._finder.find(change.path)
+                owner, found, known = self._finder.find(change.path)
+                is_due = is_edited and change.was_there and not change.key.startswith("(")
+                if is_due and known and not has_place(owner, known, change.key):
+                    raise Gone
+                kind = found
             except Gone:
                 self._note(self.failed if change.is_late else self.gone, change)
             try:
@@ -142,6 +155,7 @@ class Restore:
         randoms = [x for x in self._saved.mutable.values() if generators.kind_of(x)]
         states = [generators.get_state(each) for each in randoms]
         self._ready.sort(key=lambda each: {YIELD: 0, PLACE: 2}.get(each[0].key, 1))
+        self._guide_generators()
         for change, owner, kind, known, item in self._ready:
             if type(kind) is objects.Weight and change.key == CONTENT and known:
                 known.kind = kind = containers.Tensor()
@@ -157,6 +171,16 @@ class Restore:
             decoder.finish()
         for each, state in zip(randoms, states, strict=True):
             containers.Random().put(each, CONTENT, state)
+
+    def _guide_generators(self) -> None:
+        """A variable may choose the `yield`, by its first value or by its saved one."""
+        for change, owner, kind, _, item in self._ready:
+            with suppress(Exception):  # `apply` sets each part again, and names what fails.
+                if type(kind) is Generator:
+                    if change.key == YIELD and item is not None:
+                        kind.move_towards(owner, item)
+                elif change.key != PLACE and plain_node(item) is not NOT_PLAIN:
+                    kind.put(owner, change.key, item)
 
     def _note(self, names: set[str], change: Change) -> None:
         if not change.is_quiet:

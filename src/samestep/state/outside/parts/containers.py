@@ -13,6 +13,7 @@ from samestep.state.outside.interpreter import CannotSave
 from samestep.state.outside.kinds import attributes_of, is_a
 from samestep.state.outside.parts.base import (
     CONTENT,
+    FIXED,
     KEYS,
     MOST_ITEMS,
     Elements,
@@ -80,7 +81,8 @@ class Array(Kind):
         array = np.ndarray.view(value, np.ndarray)
         if not array.flags.writeable:
             return Parts({"(base)": value.base} if is_a(value.base, np.ndarray) else {})
-        return Parts({CONTENT: Elements(array)})
+        mask = attributes_of(value).get("_mask")
+        return Parts({CONTENT: Elements(array)} | ({} if mask is None else {FIXED: mask}))
 
     def put(self, value: Any, key: str, item: Any) -> None:
         _fill(np.ndarray.view(value, np.ndarray), item)

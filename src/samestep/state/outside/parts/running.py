@@ -2,6 +2,7 @@
 
 import gc
 import sys
+import time
 from collections.abc import Collection
 from inspect import CO_OPTIMIZED
 from types import CellType, FrameType
@@ -17,7 +18,7 @@ from samestep.system.own_code import is_own
 
 LOOPS = "(loops)"  # Which loops a frame is in. It cannot be set, but it may be the same by itself.
 FOR = "(for "
-_MOST_ITEMS_SKIPPED = 10**7
+_LONGEST_SKIP_S = 60.0  # A generator may never come to that `yield` again.
 
 
 def iterator_of(frame: FrameType, loop: OpenLoop) -> Word:
@@ -137,11 +138,16 @@ class Generator(Frame):
         elif item is None:
             value.close()
         else:
-            for _ in range(_MOST_ITEMS_SKIPPED):
-                if yields_before(value.gi_code, value.gi_frame.f_lasti) == item:
-                    return
-                next(value)
-            raise CannotSave
+            deadline = time.monotonic() + _LONGEST_SKIP_S
+            while self.move_towards(value, item):
+                if time.monotonic() > deadline:
+                    raise CannotSave
+
+    def move_towards(self, value: Any, place: int) -> bool:
+        """Takes one item, unless it is at that `yield`. Returns whether it has."""
+        if is_elsewhere := yields_before(value.gi_code, value.gi_frame.f_lasti) != place:
+            next(value)
+        return is_elsewhere
 
 
 class _Everything(frozenset[str]):
