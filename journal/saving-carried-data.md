@@ -65,7 +65,7 @@ the three rules had 484 lines, and the change that replaced them added 4,120 and
 ## What is left
 
 - **A worker that is replaced while others live begins its data afresh.** Going back to a checkpoint would be exact, but then a
-  list of losses would cost every fault a replay. At the next restore, that rank gets what the others agree on. Data that only it
+  list of losses would cost every fault a replay. So that is done only for [data that the step function reads](bugs/step-function-reads-carried-data.md). At the next restore, that rank gets what the others agree on. Data that only it
   had stays partial, and the log says so. Refusing that would stop a correct program that keeps a rank's own rows or cache.
 - **The minute still decides one thing.** With data that cannot be saved, or that an earlier release did not save, a shorter job
   replays from step 0 and a longer one is refused. Without that, stored runs that resume today with no option would be refused.

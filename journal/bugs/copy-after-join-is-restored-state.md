@@ -36,3 +36,12 @@ already holds the state. So is one that also comes from `job.first_step`, `job.r
 `samestep check` exposes these if they act in its steps.
 
 **Tests.** `FIRST_VALUES`, `COPIES` and the tests after them, in `tests/state/test_restored_data.py`, with a strict expected failure for code with no source.
+
+## An independent attempt to refute that
+
+**Verdict: more is left than is said above, and it can be mended, at a price.** Seven more forms with their source in plain view resume with other values: a branch on the state, a property,
+a lambda, a function that sets a global, `setdefault`, `setattr` and a text. They are `UNFOLLOWED`, with expected failures.
+
+Restoring the state when the loop begins, and not in `join`, was tried in that file's stand-in job, with no reader of source and no search for copies. All seven, the `eval` and the 17 of `FIRST_VALUES`
+then resumed rightly. The objection to it above has lapsed, since counts are now restored too. But `join` is documented to return with the restored state, and a program
+that evaluates or exports before its loop, or has no loop, would silently get the first weights. So it was not adopted.

@@ -9,3 +9,10 @@ the one part that both compute, so they share the rest, and both get a mixture. 
 if the difference lies only in a tensor, a file or a library.
 
 **Test.** `test_two_functions_that_agree_on_the_common_part_are_not_mixed` in `tests/promises/test_evaluations.py`, with the same code, is expected to fail.
+
+## An independent attempt to refute that
+
+**Verdict: it stands only for differences that no digest sees.** A tensor is not one of those. Its first 256 elements now count, as an array's do, so ranks that differ there compare a part.
+
+The case of the expected failure is seen too, since that function reads the rank. Summing such ranks apart mends it, and `../named-evaluations.md` has the price: 8.9 s for 1.1 s, for a function that only logs
+its rank. So that case is open by a choice of speed, and not because no fix exists.

@@ -53,3 +53,9 @@ the limit.
 
 `tests/worker/test_hash_seed.py`. Its five fail on 0.4.0. The limit keeps
 `test_plain_python_has_a_workers_hash_seed_however_it_is_started`, in `tests/open/test_gaps.py`.
+
+## An independent attempt to refute that
+
+**Verdict: the limit stands, but for one argument.** Another process can take a drawn seed over. One Python printed the 24 bytes of `_Py_HashSecret`, and a second, with a preloaded
+`getrandom` that returned them, had the same secret and the same order for a set of ten strings. So a notebook's job could be resumed by a launcher, where it is now refused.
+That was not built. It would not give the first run the digest of `samestep run`, and no way to do so was found. That run is a true one, and whatever would mix two orders is refused.

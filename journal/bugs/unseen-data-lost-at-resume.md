@@ -45,3 +45,16 @@ So the manual has it as a limit.
 
 **Tests.** `KEPT` in `tests/state/test_restored_data.py`. `test_data_that_c_code_holds_is_kept`, in `tests/interface/test_carried_data.py`, passes for a
 queue and a file, and is a strict expected failure for a descriptor.
+
+## An independent attempt to refute that
+
+**Verdict: it was too wide, and stands for the rest.** Five kinds were lost at a resume on real processes, as in 0.4.0, though they could be seen.
+A JAX array or key, a masked array's mask and the file behind `csv.reader(open(...))` are now restored. A `SeedSequence` that has spawned, and a closure
+that has replaced a function, are now named as data that cannot be saved.
+
+A library's iterator can be seen to move, by the whole numbers in it. That was built, and named a `DataLoader` behind `iter`, `cycle` and a generator, and
+`heapq.merge`. But `activation_hooks`, in `tests/programs`, then failed: it is correct, and only prints a loader's batches. So it was dropped. Moving an unshuffled
+loader forward could work, and was not built. A shuffled one drew its order in a pass that is not run again.
+
+One case is worse than in 0.4.0. With `if not done: os.environ["K"] = "3"; done = True`, the flag is restored and its effect is not. 0.4.0 saw the flag, and replayed.
+It has an expected failure in `tests/state/test_restored_data.py`, and so has a library's iterator.

@@ -13,11 +13,12 @@ import msgspec
 import numpy as np
 import pytest
 
-from samestep.core.carried import ALL_STEPS
+from samestep.core.carried import ALL_STEPS, READ
 from samestep.core.errors import DataError
 from samestep.state.outside.after_join import AfterJoin
 from samestep.state.outside.carried import Carried
 from samestep.state.state import State
+from samestep.worker.function_digests import reached_by
 
 HEAD = """
 import argparse, array, collections, copy, dataclasses, datetime, decimal, enum, fractions
@@ -35,6 +36,8 @@ for {loop}:
 # It stands for samestep's own job, so its code is not the program's.
 JOB = """
 class Job:
+    body = function = id
+
     def __init__(self, values):
         self.state, self.first_step, self.rank = State(values), run.first, run.rank
         self.restarted, self.world_size = run.first > 0, run.size
@@ -45,11 +48,14 @@ class Job:
     def steps(self):
         values = self.state.values
         place = dict(rank=run.rank, size=run.size, step=run.first, program=run.program)
+        place["reads"] = lambda: reached_by(self.function)
         run.carried = Carried(values, run.saved, joined=self.joined, **place)
         for run.step in range(run.first, 9):
             run.carried.look(surely=True)
             run.data[run.step] = run.carried.save()
             run.states[run.step] = self.state.snapshot(lambda size: np.empty(size, np.uint8))
+            self.body(run.step)
+            run.carried.begin_pass()
             values["w"] += 1
             values["lr"] /= 2
             yield run.step
@@ -81,7 +87,7 @@ class Program:
         run.samestep_scratch, run.snapshot = True, parent and parent.states[first]
         run.saved = ([parent.data[first]] if parent else []) if saved is None else saved
         ours = {"__name__": "samestep.stand_in", "run": run, "np": np}
-        ours |= {each.__name__: each for each in (State, AfterJoin, Carried)}
+        ours |= {each.__name__: each for each in (State, AfterJoin, Carried, reached_by)}
         exec(compile(JOB, "<job>", "exec"), ours)
         names |= {"join": ours.pop("Job"), "see": ours["see"]}
         del ours
@@ -513,6 +519,24 @@ def test_a_number_that_is_read_by_code_with_no_source_has_its_first_value(progra
     program.write(before, "see(n, x)", joined="x = rate()").assert_resumes()
 
 
+UNFOLLOWED = {
+    "a branch": ("", "x = 1\nif state['lr'] < 1: x = 2"),
+    "a property": ("class A: lr = property(lambda self: state['lr'])\na = A()", "x = a.lr"),
+    "a lambda": ("f = lambda: state['lr']", "x = f()"),
+    "a global": ("def f():\n  global x; x = state['lr']", "f()"),
+    "setdefault": ("x = {}", "x.setdefault('lr', state['lr'])"),
+    "setattr": ("x = argparse.Namespace()", "setattr(x, 'lr', state['lr'])"),
+    "a text": ("", "x = str(state['lr'])"),
+}
+
+
+@pytest.mark.xfail(strict=True, reason="copy-after-join-is-restored-state")
+@pytest.mark.parametrize("case", UNFOLLOWED)
+def test_a_value_that_is_read_in_a_roundabout_way_has_its_first_value(program, case):
+    before, joined = UNFOLLOWED[case]
+    program.write(before, "see(n, x)", joined=joined).assert_resumes()
+
+
 UNSAVED = {
     "data beside a lock": ("x = []", "x.append((n, threading.Lock()))"),
     "a sum so far": ("x = itertools.accumulate(range(99))", "next(x)"),
@@ -522,8 +546,6 @@ UNSAVED = {
         "if not is_made: x, is_made = threading.Lock(), True\nx.locked()",
     ),
     "what a count says is there": ("k = 0", "if not k: x = threading.Lock()\nk += 1; x.locked()"),
-    "a library's generator": ("x = heapq.merge(range(50), range(50))", "next(x)"),
-    "a library's iterator": ("import shlex; x = shlex.shlex('a\\n' * 99)", "next(x)"),
     "a seed that has spawned": ("x = np.random.SeedSequence(0)", "x.spawn(1)"),
     "another closure": ("def f(k): return lambda: k\nx = f(1)", "x()\nif n == 1: x = f(2)"),
     "a number of the program's class": ("class N(int): pass\nx = 0", "x = N(x + 1)"),
@@ -620,13 +642,9 @@ def test_arrays_and_keys_of_jax_are_restored(program):
     program.write(before, inside).assert_resumes()
 
 
-@pytest.mark.parametrize("made", ["iter(loader)", "itertools.cycle(loader)", "forever()"])
-def test_the_place_in_a_data_loader_is_named_as_unsaved(program, made):
-    pytest.importorskip("torch")
-    before = "import torch; loader = torch.utils.data.DataLoader(range(99))\n"
-    before += f"def forever():\n  while True: yield from loader\nx = {made}"
-    assert program.write(before, "next(x)").run().carried.unsaved == ("x",)
-    assert program.write(before, "for _ in loader: pass").run().carried.unsaved == ()
+@pytest.mark.xfail(strict=True, reason="unseen-data-lost-at-resume")
+def test_a_librarys_iterator_goes_on_where_it_was(program):
+    program.write("x = heapq.merge(range(50), range(50))", "see(next(x))").assert_resumes()
 
 
 @pytest.mark.xfail(strict=True, reason="carried-set-changes-order")
@@ -658,6 +676,40 @@ def test_a_rank_gets_its_own_data_and_a_new_one_what_all_agree_on(program, capsy
     seen = [program.run(ranks[0], 2, saved=saved, rank=rank).seen[2][0] for rank in range(4)]
     assert seen == ["(3, [0, 1, 2])", "(3, [10, 11, 12])", "(3, [22])", "(3, [32])"]
     assert "lacks all or a part of `rows`" in capsys.readouterr().err
+
+
+def test_rows_that_the_step_function_collects_are_not_given_to_a_new_rank(program):
+    only = program.write("rows = []", "see(rows)", joined="job.body = rows.append").run()
+    assert [program.run(only, 3, rank=x).seen[3] for x in (0, 1)] == [
+        ["([0, 1, 2, 3],)"],
+        ["([3],)"],
+    ]
+
+
+@pytest.mark.parametrize(
+    ("inside", "is_read"),
+    [
+        ("k += 1", True),
+        ("model[0].factors.append(n)", True),
+        ("model[0].log.append(n)", False),
+        ("mean += 1", False),
+    ],
+)
+def test_the_job_is_told_whether_the_step_function_reads_what_a_pass_changes(
+    program, inside, is_read
+):
+    pytest.importorskip("torch")
+    before = """
+        import torch
+        from samestep.torch.body import Body
+        k = mean = 0
+        class Scale(torch.nn.Module):
+            def forward(self, x): return x * k * self.factors[-1]
+        model = state["model"] = torch.nn.Sequential(Scale())
+        model[0].factors, model[0].log = [1], []
+    """
+    joined = "job.function = Body(model, lambda part: model(part).mean(), state, range(9))"
+    assert (READ in program.write(before, inside, joined=joined).run().carried.names) == is_read
 
 
 def test_what_a_replaced_worker_saves_does_not_pass_for_whole(program):

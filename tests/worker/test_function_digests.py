@@ -56,3 +56,9 @@ def test_a_value_that_the_function_reads_counts(function):
 )
 def test_a_value_that_it_does_not_read_does_not(function):
     assert len(digests(function)) == 1
+
+
+def test_a_tensor_that_the_function_reads_counts():
+    pytest.importorskip("torch")
+    assert len(digests("lambda part, x=__import__('torch').full([9], own): x")) == 2
+    assert len(digests("lambda part, x=__import__('torch').ones(9).to_sparse(): x")) == 1

@@ -17,9 +17,11 @@ from typing import Any
 import numpy as np
 
 from samestep.core.entries import digest_of
+from samestep.core.errors import UsageError
 from samestep.state.outside.census import has_identity, patiently
 from samestep.state.outside.changes import Reads
 from samestep.state.outside.kinds import attributes_of, is_own_code
+from samestep.state.tensors import imported_torch, view_of
 from samestep.system.own_code import is_own
 
 _MOST_ITEMS, _MOST_VALUES, _MOST_DEPTH, _MOST_CHARACTERS = 256, 20_000, 12, 4096
@@ -137,6 +139,9 @@ def _plain(value: Any) -> str | bytes | None:
         return ascii(value)
     if (kind is np.ndarray or issubclass(kind, np.number)) and value.dtype.kind in "biuf":
         return bytes(value.flat[:_MOST_ITEMS].tobytes())
+    if (torch := imported_torch()) and kind is torch.Tensor and value.is_cpu:
+        with suppress(UsageError, RuntimeError):  # It has no plain memory.
+            return bytes(view_of(value).flat[:_MOST_ITEMS].tobytes())
     return None
 
 

@@ -12,7 +12,7 @@ import threading
 from argparse import Namespace
 from array import ArrayType
 from collections import UserDict, UserList, deque
-from csv import DictReader
+from csv import DictReader, reader
 from enum import Enum
 from functools import lru_cache, partial
 from logging import Handler
@@ -40,8 +40,7 @@ QUEUES = queue.SimpleQueue, queue.Queue, queue.LifoQueue, queue.PriorityQueue
 NO_DATA = threading.Thread, Handler, io.IOBase
 _IMMUTABLE = Enum, int, float, complex, str, bytes, tuple, frozenset
 _PLAIN_OBJECTS = SimpleNamespace, Namespace, UserDict, UserList, DictReader
-_GLOBALS, _FOREIGN = objects.Globals(), foreign.Iterator()
-_OURS = f"{Path(__file__).parents[3]}/"
+_GLOBALS = objects.Globals()
 
 
 def is_ours(value: Any) -> bool:
@@ -56,7 +55,7 @@ def kind_of(value: Any) -> Kind | None:
     if exact is GeneratorType:
         code = value.gi_code
         if not (is_own(code) or code.co_qualname == "tqdm.__iter__"):
-            return None if value.gi_running or code.co_filename.startswith(_OURS) else _FOREIGN
+            return None
     elif is_a(value, type | ModuleType) and not is_own_code(value):
         return None
     kind = _kind(exact)
@@ -70,7 +69,6 @@ def _kind(kind: type) -> Kind | None:
     randoms = random.Random, np.random.Generator, np.random.RandomState, torch and torch.Generator
     is_plain_object = issubclass(kind, _PLAIN_OBJECTS) or any(map(is_own_code, kind.__mro__))
     is_compressed = kind.__module__ in streams.COMPRESSED and issubclass(kind, io.IOBase)
-    is_iterator = any("__next__" in vars(base) for base in kind.__mro__)
     choices = [
         (str(kind.__module__).startswith("samestep.") or issubclass(kind, _IMMUTABLE), None),
         (issubclass(kind, dict | list | deque | set), containers.Container(by_key=True)),
@@ -95,7 +93,6 @@ def _kind(kind: type) -> Kind | None:
         (has_state_dict(kind), objects.Instance()),
         (is_plain_object and not issubclass(kind, NO_DATA), objects.Instance()),
         (kind is np.random.SeedSequence, foreign.Seeds()),
-        (is_iterator and kind.__module__ == "_csv", foreign.Rows()),
-        (is_iterator and not issubclass(kind, NO_DATA), _FOREIGN),
+        (kind is type(reader(())), foreign.Rows()),
     ]
     return next((found for fits, found in choices if fits), None)
