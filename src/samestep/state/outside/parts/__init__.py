@@ -16,7 +16,6 @@ from csv import DictReader, reader
 from enum import Enum
 from functools import lru_cache, partial
 from logging import Handler
-from pathlib import Path
 from types import (
     BuiltinMethodType,
     CellType,
