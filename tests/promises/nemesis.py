@@ -405,7 +405,8 @@ class Nemesis:
 
 
 def _link_or_copy(source, target):
-    (os.link if source.endswith(".safetensors") else shutil.copy2)(source, target)
+    never_changes = source.endswith(".safetensors") or "/blocks/" in source
+    (os.link if never_changes else shutil.copy2)(source, target)
 
 
 def _running(process):
