@@ -77,7 +77,7 @@ def test_every_kept_checkpoint_is_right_and_no_orphan_stays(shell):
     job = Job(shell)
     job.saves(2)
     status = shell.run("status", "--dir", "run", "--json").json
-    late = psutil.Process(status["machines"][-1]["pid"])
+    late = psutil.Process(status["agents"][-1]["pid"])
     send([each for each in job.pause_in_a_write() if each != late], signal.SIGCONT)
     time.sleep(1)
     late.resume()
