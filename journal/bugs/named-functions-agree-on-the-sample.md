@@ -12,7 +12,7 @@ if the difference lies only in a tensor, a file or a library.
 
 ## An independent attempt to refute that
 
-**Verdict: it stands only for differences that no digest sees.** A tensor is not one of those. Its first 256 elements now count, as an array's do, so ranks that differ there compare a part.
+**Verdict: it stands only for differences that no digest sees.** A tensor on the CPU is not one of those. Its first 256 elements now count, as an array's do, so ranks that differ there compare a part.
 
 The case of the expected failure is seen too, since that function reads the rank. Summing such ranks apart mends it, and `../named-evaluations.md` has the price: 8.9 s for 1.1 s, for a function that only logs
 its rank. So that case is open by a choice of speed, and not because no fix exists.

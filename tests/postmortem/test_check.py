@@ -30,6 +30,7 @@ def test_data_that_no_search_sees_is_exposed_though_the_job_is_shorter_than_the_
 
 
 def test_what_a_long_job_would_refuse_is_named(shell):
-    write(shell, before="counts = (x for x in range(99))", loop="state['w'] += next(counts)")
+    before = "import itertools; counts = itertools.accumulate(range(99))"
+    write(shell, before=before, loop="state['w'] += next(counts)")
     last = check(shell, "--workers", 1, "--steps", 4, code=2).messages[-1]
     assert "a long job would be refused" in last and "counts" in last

@@ -18,6 +18,7 @@ import numpy as np
 
 from samestep.core.entries import digest_of
 from samestep.core.errors import UsageError
+from samestep.device.arrays import on_device
 from samestep.state.outside.census import has_identity, patiently
 from samestep.state.outside.changes import Reads
 from samestep.state.outside.kinds import attributes_of, is_own_code
@@ -139,9 +140,10 @@ def _plain(value: Any) -> str | bytes | None:
         return ascii(value)
     if (kind is np.ndarray or issubclass(kind, np.number)) and value.dtype.kind in "biuf":
         return bytes(value.flat[:_MOST_ITEMS].tobytes())
-    if (torch := imported_torch()) and kind is torch.Tensor and value.is_cpu:
+    if (torch := imported_torch()) and kind is torch.Tensor:
         with suppress(UsageError, RuntimeError):  # It has no plain memory.
-            return bytes(view_of(value).flat[:_MOST_ITEMS].tobytes())
+            array = view_of(value)
+            return None if on_device(array) else bytes(array.flat[:_MOST_ITEMS].tobytes())
     return None
 
 

@@ -75,7 +75,8 @@ def _probe(array: Any) -> Any:
     indices = np.unravel_index(places, array.shape)
     if not arrays.on_device(array):
         return array[indices]
-    return view_of(arrays.as_tensor(array)[tuple(each.tolist() for each in indices)].cpu())
+    picked = arrays.as_tensor(array)[tuple(each.tolist() for each in indices)]
+    return arrays.copy_of(view_of(picked), device=False)
 
 
 def _may_become(dtype: Any, other: Any) -> bool:
