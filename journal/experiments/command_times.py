@@ -38,7 +38,7 @@ def timed(name, *words):
 
 def lengthen(short, long, steps):
     ledger, files = LedgerReader.read(short), RunFiles(short)
-    made, last = ledger.before(5), ledger.commit(4)
+    made, last = list(ledger.before(5)), ledger.commit(4)
     chain = last.chain
     for step in range(5, steps):
         chain = chained(chain, step, last.digest)
