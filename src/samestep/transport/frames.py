@@ -91,8 +91,6 @@ class Parser:
         frames: list[tuple[Any, memoryview | None]] = []
         if self._rest:
             self._rest += data
-        elif not (self.cipher or self._header) and not (data := self._take_plain(data, frames)):
-            return frames
         at = self.awaited_bytes = 0
         tag_bytes = _cipher.TAG_BYTES if self.cipher else 0
         with memoryview(self._rest or data) as view:
@@ -127,21 +125,6 @@ class Parser:
         if self.cipher and not _cipher.open_into(self.cipher, payload, arrived):
             raise BadFrame(DAMAGED)
         return [(message, payload)]
-
-    def _take_plain(self, data: bytes, frames: list[tuple[Any, memoryview | None]]) -> bytes:
-        """Takes whole, sound messages with no payload, as a worker's are, and returns the rest."""
-        at = 0
-        while (start := at + _HEADER.size) <= len(data):
-            size, payload_bytes, checksum = _HEADER.unpack_from(data, at)
-            body = data[start : start + size]
-            if payload_bytes or len(body) < size or xxh3_64_intdigest(body) != checksum:
-                break
-            try:
-                frames.append((self._decode(body), None))
-            except msgspec.DecodeError:
-                break
-            at = start + size
-        return data[at:]
 
     def _open(self, arrived: memoryview) -> bytearray | memoryview:
         if not self.cipher:

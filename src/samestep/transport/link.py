@@ -190,9 +190,6 @@ class Link:
         if not sent:
             return False
         self.queued_bytes -= sent
-        if not self.queued_bytes:
-            self._queue.clear()
-            return True
         for first in buffers:
             if sent < len(first):
                 self._queue[0] = memoryview(first)[sent:]
