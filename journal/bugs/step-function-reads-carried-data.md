@@ -1,4 +1,4 @@
-# A new worker's step function read carried data that had begun afresh (fixed)
+# A new worker's step function read carried data that had begun afresh (fixed in part)
 
 **Found by** an independent test on real processes. 0.4.0 has it too.
 
@@ -17,7 +17,8 @@ checkpoint, as a copy after `join` already did, and `balance` covers for nobody.
 | Give the new worker its donor's data | Not built. It is wrong for a rank's own |
 | Go back for all that the step function reaches | Chosen, less what had changed before the first pass. That is the function's own cache or rows, on which its results may not depend |
 
-**What is left,** by reasoning. A fault can come between the data's first change and the next search. And the walk does not follow a library's
-callbacks, or a name that is computed.
+**What is left.** A fault can come between the data's first change and the next search. A count that first changed at step 68, with a kill at 69, gave 106.5 for 107.
+Putting the finding into the proof was tried, and failed: the witness had ended its step, with no search, before the fault was known. The leader would have to go back when it first
+hears of such data, if a worker began after the search before that. By reasoning, the walk also misses a library's callbacks, and a name that is computed.
 
-**Tests.** The three with `step_function` in their names, in `tests/interface/test_carried_data.py`.
+**Tests.** The three with `step_function` in their names, in `tests/interface/test_carried_data.py`. `tests/open/test_late_data.py` is expected to fail.
