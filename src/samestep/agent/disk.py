@@ -71,6 +71,7 @@ class BackgroundDisk:
         self._writer, self._saving_bytes = ShareWriter(), 0
         self._reads: dict[tuple[int, int], BlockReads] = {}
         self._loose: set[int] = set()
+        self._before_save: set[tuple[int, int]] = set()
         self._sweeps = False  # Whether it has been a writer of blocks. A few such are enough.
         self.copying = 0  # The size of the earlier checkpoint that is on its way to be shared.
         self._shares = self._has_shared = self._is_closed = False
@@ -172,6 +173,7 @@ class BackgroundDisk:
                 return None
             self._make_claims()
             self._share_own()
+            self._before_save = self._shelf.files
             self._sweeps |= is_writer and not parts.whole
             if is_writer:
                 with suppress(DataError):
@@ -324,6 +326,7 @@ class BackgroundDisk:
         def job() -> Outcome:
             outcome = work()
             self._shelf.look()
+            self._writer.forget({step for step, _ in self._shelf.files - self._before_save})
             return outcome
 
         def report(done: asyncio.Future[Outcome]) -> None:

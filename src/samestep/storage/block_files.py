@@ -61,18 +61,19 @@ class BlockFiles:
         *,
         step: int,
         job: int,
-        kept: Collection[Block] = (),
+        kept: Collection[Block],
+        kept_at: int,
     ) -> tuple[Block, ...]:
         """Makes a block of each part, which is in pieces, durable.
 
-        `kept` has blocks of an earlier step that nobody will delete meanwhile.
+        Meanwhile nobody deletes a file of the blocks in `kept` that is from a step up to `kept_at`.
         """
         copies = by_digest(x for x in (self.all() if kept else ()) if x.job == job)
 
         def put_one(pieces: Sequence[Bytes]) -> Block:
             data = pieces[0] if len(pieces) == 1 else np.concatenate(pieces)
             block = block_of(data)
-            older = [each.path for each in copies.get(block.digest, ()) if each.step < step]
+            older = [each.path for each in copies.get(block.digest, ()) if each.step <= kept_at]
             if block not in kept or len(older) < _COPIES:
                 self.write(self.path(block, step, job), data)
             elif not self._is_sound(path := older[digest_of(step) % len(older)], block):

@@ -1,5 +1,7 @@
 """One machine's part in writing a checkpoint. Every method may block, and raises `DataError`."""
 
+from collections.abc import Container
+
 from samestep.core.errors import DataError
 from samestep.core.listing import Listing
 from samestep.core.messages.saving import Join, Saved, Share
@@ -29,6 +31,11 @@ class ShareWriter:
                 return self.join(store, Join(*request, blocks[:count], in_order), job=job)
         share = Share(cut.layout, cut.first, cut.total, blocks[:count], pieces, order.piece_count)
         return Saved(*request, 0, share=share)
+
+    def forget(self, steps: Container[int]) -> None:
+        """Another writer has listed these steps. The carried bytes that wait may be large."""
+        if self._waiting and self._waiting[0].step in steps:
+            self._waiting = None
 
     def join(self, store: Checkpoints, join: Join, *, job: int) -> Saved:
         """Writes the header and the carried bytes, and then the listing."""

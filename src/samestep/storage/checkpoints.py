@@ -117,7 +117,9 @@ class Checkpoints:
         if base and parts:
             assert base[0] < step
             kept = self._named_by(self._path(base, job), base) or ()
-        return self._blocks.put(parts, step=step, job=job, kept=kept)
+        return self._blocks.put(
+            parts, step=step, job=job, kept=kept, kept_at=base[0] if base else 0
+        )
 
     def publish(self, step: int, listing: Listing, *, job: int) -> int:
         self._blocks.require(listing.blocks, step=step, job=job)
