@@ -21,6 +21,7 @@ from samestep.storage.claims import FolderClaim
 from samestep.storage.run_files import RunFiles
 from samestep.storage.tenancy import Tenancy
 from samestep.system.event_loop import run
+from samestep.transport.memory import allocate
 
 STATE = State({"w": np.arange(100)}).snapshot(lambda size: np.empty(size, np.uint8))
 SHARED = "--checkpoint-dir", "shared"
@@ -177,7 +178,7 @@ def test_a_checkpoint_that_was_missing_for_a_moment_is_offered_again(tmp_path):
         shelf, loaded = Shelf(loop, checkpoints, 600), loop.create_future()
         shelf.look()
         folder.rename(tmp_path / "away")
-        shelf.load(file, loaded.set_result)
+        shelf.read(file, lambda store: store.load(*file, allocate), loaded.set_result)
         assert await loaded is None and not shelf.files
         (tmp_path / "away").rename(folder)
         shelf.look()

@@ -17,12 +17,12 @@ METRIC = 1234.56789
 PROGRAM = f"""
 import json
 import numpy as np
-import samestep
+import os, samestep
 
 def marked(pairs):
     return np.tile(np.array({SENT.tolist()}, np.int64), pairs)
 
-state = {{"private-weights": marked(IN_STATE), "sums": []}}
+state = {{"private-weights": marked(IN_STATE) * (os.environ["RANK"] == "0"), "sums": []}}
 vectors = {{f"private-key-{{pairs}}": marked(pairs) for pairs in IN_VECTORS}}
 manifest = samestep.Manifest.from_counts([8])
 with samestep.join(manifest, seed=0, global_batch=2, steps=STEPS, state=state) as job:

@@ -192,6 +192,13 @@ def test_promises_hold_with_followers_and_through_changes_of_schedule(line):
 
 @pytest.mark.slow
 @pytest.mark.usefixtures("namespaces")
+def test_a_state_spreads_through_faults_and_only_what_is_lacking_travels(tmp_path):
+    done = run_module("tests.promises.spread", tmp_path)
+    assert done.returncode == 0, done.stdout + done.stderr
+
+
+@pytest.mark.slow
+@pytest.mark.usefixtures("namespaces")
 def test_commits_that_are_really_lost_are_noticed(tmp_path):
     faults = ["--faults", "roll_back_every_disk"]
     done = run_module("tests.promises", "--seconds", 10, *faults, "--dir", tmp_path / "run")

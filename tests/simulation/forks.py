@@ -48,7 +48,7 @@ def inherit(parent, at, job):
         history.append(Checkpoint(at, checksum(state), 1.0, ledger.state(at)))
         job.referee.saved.add((at, checksum(state)))
         for home in job.homes.values():
-            home.files[at, checksum(state)] = state.copy()
+            home.files[at, checksum(state)] = state.view("uint8").copy()
     history.append(Halt(Exit.STOPPED, "forked", (), 1.0))
     job.referee.inherit(parent.referee, at)
     for index, entry in enumerate(history):

@@ -8,13 +8,16 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
+from samestep.core import blocks
 from samestep.core.entries import Policy, Recover
 from samestep.core.errors import Exit
 from samestep.core.reduce import schedule, teams
 from samestep.protocol import layout
 from samestep.protocol.leader import cover, pace
 from samestep.protocol.leader.routing import candidates, search, slice_shares
-from samestep.protocol.member import exchange, gathering, plans, state_transfer
+from samestep.protocol.member import exchange, plans, state_transfer
+from samestep.protocol.member.blocks import assembly, download
+from samestep.protocol.member.blocks.routes import route
 from samestep.protocol.member.following import parcels
 
 from . import program
@@ -140,13 +143,12 @@ class JobFaults(Faults):
             "Vote",
             "Directive",
             "HeartbeatReply",
-            "StateRequest",
-            "StatePiece",
         ),
+        *("ListRequest", "BlockList", "BlockRequest", "BlockPart", "Fill", "StateAt"),
         *("Joined", "Admit", "Go", "Result", "Done", "Committed", "Donate", "Donation"),
         *("Began", "Left", "Meet", "Met"),
         *("Fetch", "Piece"),
-        *("GiveCarried", "BlobOffer", "BlobPiece"),
+        *("GiveCarried", "BlobOffer"),
     )
 
     def __init__(self, job, budget):
@@ -304,6 +306,10 @@ class SurvivorFaults(JobFaults):
         return survivor
 
 
+def _route_with_a_shared_folder(view, me):
+    return route(replace(view, shared="shared"), me)
+
+
 def shrunk(random):
     """Limits so low that a few machines and a short vector take every path of a large job."""
     stack = ExitStack()
@@ -322,12 +328,15 @@ def shrunk(random):
         (teams, "TINY_BYTES", [0, 1024]),
         (layout, "VOTE_FAN_IN", [2, 32]),
         (layout, "CHECKPOINT_COPIES", [1, 3]),
-        (state_transfer, "PIECE_BYTES", [512, 65536]),
+        (blocks, "BLOCK_BYTES", [200, 400, 65536]),
+        (assembly, "PART_BYTES", [256, 65536]),
+        (download, "WINDOW_BYTES", [1, 65536]),
         (parcels, "PIECE_BYTES", [512, 65536]),
+        (state_transfer, "route", [route, _route_with_a_shared_folder]),
+        (cover, "KEPT_BYTES", [1, 1 << 30]),
         (cover, "MOST_KEPT_STEPS", [2, 5, 10_000]),
     ]:
         stack.enter_context(patch.object(module, name, random.choice(choices)))
-    stack.enter_context(patch.object(gathering, "PIECE_BYTES", parcels.PIECE_BYTES))
     return stack
 
 

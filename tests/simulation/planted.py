@@ -138,7 +138,7 @@ FOLLOWER_BUGS = {
     "machines differ on who covers": (Steps._run, "directive.loads", "directive.loads[place:]"),
     "a resize loses a slot": (Pace.fit_counts, "even_counts(slots,", "even_counts(slots - 1,"),
     "results are kept under another step": (Steps._move_on, "keep(step,", "keep(step - 1,"),
-    "a state is taken for another step's": (Supplier.donated, "me.id, step,", "me.id, step - 1,"),
+    "a state is taken for another step's": (Supplier.donated, "donation.step", "donation.step - 1"),
     "a follower comes back unchecked": (Cover.must_check, "step <= self._check_until", "False"),
     "a checkpoint passes a follower by": (
         CoverReview.follower_needed,

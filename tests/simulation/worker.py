@@ -4,6 +4,7 @@ from collections import deque
 
 import numpy as np
 
+from samestep.core.blocks import block_of
 from samestep.core.messages.agents import Action, Findings, LayerSettings
 from samestep.core.messages.gathering import BlobId
 from samestep.core.messages.meeting import Meet, Met
@@ -17,6 +18,8 @@ from samestep.core.messages.workers import (
     Donate,
     Donation,
     Done,
+    Fill,
+    Filled,
     GiveCarried,
     GiveShare,
     Go,
@@ -101,6 +104,14 @@ class Worker(Process):
                 case GiveShare(step, share):
                     require(step == self.step, f"{self.address} lacks the share asked for")
                     self._say(ShareGiven(step, share), program.snapshot(self.state, share))
+                case Fill():
+                    own, found = self.state.view(np.uint8), []
+                    for block, at in message.lacking:
+                        if block_of(own[at : at + block.size]) == block:
+                            data[at : at + block.size] = own[at : at + block.size]
+                            found.append(block)
+                    self.world.events["block that a new worker had"] += len(found)
+                    self._say(Filled(tuple(found)))
                 case GiveCarried():
                     require(message.step == self.step, f"{self.address} is not at the step to save")
                     self.job.carried.gave(self, blob := self.job.carried.of(self))

@@ -138,9 +138,6 @@ class BackgroundDisk:
     def files(self) -> Sequence[tuple[int, int]]:
         return sorted(self._shelf.files - self._leaving)
 
-    def load(self, step: int, digest: int, then: Callable[[Bytes | None], None]) -> None:
-        self._shelf.load((step, digest), then)
-
     def listing(self, step: int, digest: int, then: Callable[[Listing | None], None]) -> None:
         self._shelf.read((step, digest), lambda store: store.open(step, digest).listing, then)
 

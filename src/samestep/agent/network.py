@@ -22,9 +22,9 @@ from samestep.core.messages.agents import (
     HeartbeatReply,
     ToLeader,
 )
+from samestep.core.messages.blocks import BlockPart
 from samestep.core.messages.following import Piece
-from samestep.core.messages.gathering import BlobPiece
-from samestep.core.messages.peers import BetweenAgents, FromPeer, Greeting, StatePiece
+from samestep.core.messages.peers import BetweenAgents, FromPeer, Greeting
 from samestep.protocol.member.member import NOTHING, Member
 from samestep.transport.link import Link
 from samestep.transport.memory import Bytes
@@ -109,7 +109,7 @@ class TcpNetwork:
     def to_peer(
         self, machine: Machine, message: FromPeer | Directive, payload: Bytes | None = None
     ) -> None:
-        key = machine.id, isinstance(message, StatePiece | Piece | BlobPiece)
+        key = machine.id, isinstance(message, BlockPart | Piece)
         link = self._links.get(key)
         if link is None:
             link = self._links[key] = self._endpoint.dial(machine.address)

@@ -14,7 +14,6 @@ from samestep.core.errors import DataError
 from samestep.storage.checkpoints import Checkpoints
 from samestep.storage.traffic import Traffic, Unreadable
 from samestep.system.event_loop import on_a_thread
-from samestep.transport.memory import Bytes, allocate
 
 log = logging.getLogger(__name__)
 File = tuple[int, int]
@@ -61,9 +60,6 @@ class Shelf:
             if self._unlisted in ("", self._unanswered):
                 log.warning("%s", error)
             self._unlisted, self._listed = str(error), set(self._saved)
-
-    def load(self, file: File, then: Callable[[Bytes | None], None]) -> None:
-        self.read(file, lambda store: store.load(*file, allocate), then)
 
     def read(
         self,

@@ -9,7 +9,7 @@ from itertools import pairwise
 
 import numpy as np
 from numpy.typing import NDArray
-from xxhash import xxh3_128_digest
+from xxhash import xxh3_128
 
 from samestep.core.entries import Record
 
@@ -24,8 +24,11 @@ class Block(Record, frozen=True):
     digest: bytes
 
 
-def block_of(data: NDArray[np.uint8]) -> Block:
-    return Block(len(data), xxh3_128_digest(data.data))
+def block_of(*parts: NDArray[np.uint8]) -> Block:
+    hasher = xxh3_128()
+    for part in parts:
+        hasher.update(part.data)
+    return Block(sum(map(len, parts)), hasher.digest())
 
 
 def cuts(header: int, tensors: Sequence[int]) -> list[range]:

@@ -173,11 +173,11 @@ class Disk(Protocol):
     def files(self) -> Sequence[tuple[int, int]]:
         """The step and digest of each checkpoint."""
 
-    def load(self, step: int, digest: int, then: Callable[[Bytes | None], None]) -> None:
-        """Calls `then` with the state, or None for a damaged file, which `files` then omits."""
-
     def listing(self, step: int, digest: int, then: Callable[[Listing | None], None]) -> None:
-        """Like `load`, for the names of the blocks. A file that holds its blocks is read whole."""
+        """Calls `then` with the listing, or None for a damaged file, which `files` then omits.
+
+        A file that holds its blocks is read whole.
+        """
 
     def get(
         self,
@@ -188,7 +188,7 @@ class Disk(Protocol):
         into: Bytes,
         then: Callable[[bool], None],
     ) -> None:
-        """Reads and checks the block at `offset` of the listing's blocks. It fails as `load` does.
+        """Reads and checks the block at `offset` of the listing's blocks, or fails likewise.
 
         A read that has failed never writes to `into` later.
         """

@@ -12,6 +12,7 @@ import ml_dtypes
 import numpy as np
 from numpy.typing import NDArray
 
+from samestep.core.blocks import cuts
 from samestep.core.errors import DataError, UsageError
 from samestep.core.listing import ALL, share_of
 from samestep.state.bulk import copy_all
@@ -106,6 +107,11 @@ def sizes_in(entries: Mapping[str, Any]) -> list[int]:
     """The bytes of each tensor of a header, in the file's order."""
     offsets = sorted(each["data_offsets"] for name, each in entries.items() if name != METADATA)
     return [end - start for start, end in offsets]
+
+
+def block_sizes(file: NDArray[np.uint8]) -> tuple[int, ...]:
+    entries, data = split(file)
+    return tuple(map(len, cuts(len(file) - len(data), sizes_in(entries))))
 
 
 def head_of(entries: Mapping[str, Any]) -> bytes:

@@ -18,12 +18,13 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from samestep.core.blocks import Block
 from samestep.core.errors import DataError, UsageError
 from samestep.core.listing import ALL
 from samestep.core.past import FirstFile, Past
 from samestep.device import cuda
 from samestep.device.arrays import on_device
-from samestep.state import older, safetensors_file, twins
+from samestep.state import older, own_blocks, safetensors_file, twins
 from samestep.state.aliasing import SHARING, Aliasing, Arrays, Kinds, views_of
 from samestep.state.attributes import Attributes
 from samestep.state.bulk import scan_all
@@ -184,6 +185,10 @@ class State:
         metadata |= {LINKS: links} if links else {}
         arrays = {name: array for name, array in flat.arrays.items() if name not in repeated}
         return safetensors_file.write(arrays, metadata, allocate, share=share)
+
+    def fill(self, target: NDArray[np.uint8], lacking: dict[Block, int]) -> tuple[Block, ...]:
+        """Writes those blocks of another snapshot that it has too, each at its offset."""
+        return tuple(own_blocks.fill(target, lacking, self._flatten()[1].arrays.values()))
 
     def restore(self, buffer: Any) -> None:
         """Loads the snapshot in `buffer` into the state, in place, and keeps no reference to it."""

@@ -29,6 +29,8 @@ from samestep.core.messages.workers import (
     Donate,
     Donation,
     Ending,
+    Fill,
+    Filled,
     FromWorker,
     Give,
     GiveShare,
@@ -39,6 +41,7 @@ from samestep.core.messages.workers import (
     Unhurried,
 )
 from samestep.core.reduce.arithmetic import checksum
+from samestep.state.safetensors_file import block_sizes
 from samestep.state.state import State
 from samestep.system.polling import SHORT_STEP_S
 from samestep.transport import memory
@@ -123,7 +126,7 @@ class Session:
         while True:
             message, data = self._deferred.popleft() if self._deferred else self._read()
             if isinstance(message, Give):
-                self._give(message)
+                self._give(message, data)
             elif isinstance(message, MetricRows):
                 assert self.deliver is not None
                 self.deliver(message)
@@ -175,7 +178,7 @@ class Session:
             if not isinstance(message, Give):
                 self._deferred.appendleft((message, data))
                 return True
-            self._give(message)
+            self._give(message, data)
         return False
 
     def await_message(self, timeout_s: float) -> None:
@@ -202,8 +205,13 @@ class Session:
             self._deferred.append(received)
         return received
 
-    def _give(self, request: Give) -> None:
+    def _give(self, request: Give, data: Bytes | None) -> None:
         match request:
+            case Fill():
+                assert self.state is not None and data is not None
+                region = memory.region_of(data)
+                assert region is not None
+                self.tell(Filled(self.state.fill(region.lend(len(data)), dict(request.lacking))))
             case Donate():
                 self._donate(request.step)
             case GiveShare(step, share):
@@ -215,7 +223,8 @@ class Session:
 
     def _donate(self, step: int) -> None:
         self.donated_step = step
-        self.queue(Donation(step), self.snapshot(step))
+        snapshot = self.snapshot(step)
+        self.queue(Donation(step, block_sizes(snapshot)), snapshot)
         self.flush()  # Send it now. If the job is finishing, no later message would flush it.
 
     def _read(self) -> tuple[ToWorker, Bytes | None]:

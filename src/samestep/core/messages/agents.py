@@ -365,14 +365,6 @@ class Packed(Record, frozen=True, tag=True):
     listing: bytes = b""  # The pack's keys, for a machine that contributes nothing to it.
 
 
-class StateRequest(Record, frozen=True, tag=True):
-    """Asks for the state as of `step`."""
-
-    view: int
-    step: int
-    sender: Machine
-
-
 class RunRequest(Record, frozen=True, tag=True):
     """Opens this run, if it is the next. The leader answers with `Accepted` once there is one."""
 

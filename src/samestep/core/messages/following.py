@@ -21,6 +21,14 @@ class FetchSoon(Record, frozen=True, tag=True):
     sender: int
 
 
+class StateAt(Record, frozen=True, tag=True):
+    """Answers a `Fetch` of the state: `source` will give the blocks of this step's."""
+
+    view: int
+    step: int
+    source: Machine
+
+
 class Gone(Record, frozen=True, tag=True):
     """The sender does not have this step's results, and never will."""
 
@@ -29,9 +37,9 @@ class Gone(Record, frozen=True, tag=True):
 
 
 class Label(Record, frozen=True):
-    """Describes one array of a parcel: a result, or with no spec the state on entering the step."""
+    """Describes one result of a parcel."""
 
-    spec: Spec | None
+    spec: Spec
     listing: bytes
     size: int
     checksum: int
@@ -49,4 +57,4 @@ class Piece(Record, frozen=True, tag=True):
     voted: Findings | None  # The parcel's, in its first piece.
 
 
-OfFollowing = Fetch | FetchSoon | Gone | Piece
+OfFollowing = Fetch | FetchSoon | StateAt | Gone | Piece

@@ -18,23 +18,3 @@ class BlobOffer(Record, frozen=True, tag=True):
     sender: Machine
     given: dict[int, BlobId]
     modes: str = ""  # Those of the highest of these ranks. See `CarriedBytes`.
-
-
-class BlobRequest(Record, frozen=True, tag=True):
-    view: int
-    step: int
-    sender: Machine
-    blob: BlobId
-
-
-class BlobPiece(Record, frozen=True, tag=True):
-    """Comes with some bytes of a blob that was requested."""
-
-    view: int
-    step: int
-    sender: int
-    blob: BlobId
-    offset: int
-
-
-OfGathering = BlobOffer | BlobRequest | BlobPiece

@@ -1,9 +1,10 @@
 """What only agents say to each other: the messages that open a link or carry a payload."""
 
 from samestep.core.entries import Record
-from samestep.core.messages.agents import Directive, Packed, StateRequest, Vote
+from samestep.core.messages.agents import Directive, Packed, Vote
+from samestep.core.messages.blocks import OfBlocks
 from samestep.core.messages.following import OfFollowing
-from samestep.core.messages.gathering import OfGathering
+from samestep.core.messages.gathering import BlobOffer
 from samestep.core.messages.shards import OfMoves
 from samestep.core.reduce.spec import Spec
 
@@ -40,16 +41,6 @@ class Started(Record, frozen=True, tag=True):
     spec: Spec
 
 
-class StatePiece(Record, frozen=True, tag=True):
-    """Some bytes of a state that was requested. `size` and `digest` describe the whole state."""
-
-    view: int
-    step: int
-    size: int
-    digest: int
-    offset: int
-
-
-OfAttempt = Chunk | Started | Packed | Vote | StateRequest | StatePiece | OfGathering | OfMoves
-FromPeer = OfAttempt | OfFollowing
+OfAttempt = Chunk | Started | Packed | Vote | BlobOffer | OfMoves
+FromPeer = OfAttempt | OfFollowing | OfBlocks
 BetweenAgents = Greeting | Directive | FromPeer

@@ -4,6 +4,7 @@ Arrays travel beside these messages. `run` numbers a worker's `Go` orders, so th
 abandoned run of the body sent can be ignored.
 """
 
+from samestep.core.blocks import Block
 from samestep.core.entries import Record, Start
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Action, ExitOrder, Findings, Reading
@@ -83,6 +84,12 @@ class GiveShare(Record, frozen=True, tag=True):
     share: tuple[int, int]
 
 
+class Fill(Record, frozen=True, tag=True):
+    """Comes with memory for the job's state. A worker in `join` writes the blocks that it has."""
+
+    lacking: tuple[tuple[Block, int], ...]  # Each with its offset.
+
+
 class GiveCarried(Record, frozen=True, tag=True):
     """Asks for `CarriedBytes`, unless the worker has sent those of this step already."""
 
@@ -149,6 +156,11 @@ class Donation(Record, frozen=True, tag=True):
     """Comes with the state."""
 
     step: int
+    sizes: tuple[int, ...] = ()  # Of its blocks.
+
+
+class Filled(Record, frozen=True, tag=True):
+    blocks: tuple[Block, ...]
 
 
 class ShareGiven(Record, frozen=True, tag=True):
@@ -186,8 +198,8 @@ class Crashing(Record, frozen=True, tag=True):
     traceback: str = ""
 
 
-Give = Donate | GiveShare | GiveCarried
-Given = Donation | ShareGiven | CarriedBytes
+Give = Donate | GiveShare | GiveCarried | Fill
+Given = Donation | ShareGiven | CarriedBytes | Filled
 ToRun = Slots | Result | ToHolder | Committed
 ToWorker = Go | ToRun | Give | Admit | ExitOrder | Grant | Answer | Met | MetricRows
 OfRun = Contribution | SlotClaim | Waiting | Done | FromHolder

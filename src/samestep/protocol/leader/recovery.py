@@ -167,6 +167,12 @@ def slow_donor(view: View, heartbeats: Mapping[int, Heartbeat]) -> Machine | Non
     )
 
 
+def _donors(holders: list[Machine]) -> tuple[Machine, ...]:
+    """Each zone's first holder comes first, so that no state crosses a border in vain."""
+    firsts = {each.zone: each for each in reversed(holders)}
+    return tuple(sorted(holders, key=lambda each: firsts[each.zone] != each)[:_MAX_DONORS])
+
+
 def plan_recovery(
     history: History,
     machines: Sequence[Machine],
@@ -186,7 +192,7 @@ def plan_recovery(
         ids = {machine.id for machine in have}
         needy = tuple(machine.id for machine in machines if machine.id not in ids)
         restores = bool(needy) or least_trust(answers) is Trust.NO_STATE
-        donors, failed = tuple(have[:_MAX_DONORS]), _failed_pass(history, failing)
+        donors, failed = _donors(have), _failed_pass(history, failing)
         return Recovery(start, source, digest, donors, needy, restores, failed_pass=failed)
 
     answers = [heartbeats[each.id] for each in machines]

@@ -71,7 +71,7 @@ class CheckpointWriter:
             request.gathered = gathered
             self._write(request)
 
-        return Gathering(port, me, view, following, step, take) if step else None
+        return Gathering(port, context.swarm, me, view, following, step, take) if step else None
 
     def given(self, message: ShareGiven, state: Bytes) -> None:
         if (message.step, message.share) == (self._latest.step, self._latest.share):

@@ -6,6 +6,7 @@ from samestep.core.entries import Machine, Policy, View
 from samestep.core.messages.agents import Action, Directive
 from samestep.protocol.member.assignments import Assignments
 from samestep.protocol.member.attempt import Attempt
+from samestep.protocol.member.blocks.swarm import Swarm
 from samestep.protocol.member.delivery import RowRelay
 from samestep.protocol.member.evaluations import EvaluationRelay
 from samestep.protocol.member.gathering import Gathering
@@ -25,7 +26,7 @@ class Context:
         self.meetings = Meetings(port, self.local_workers)
         self.evaluations = EvaluationRelay(port, self.local_workers, me.id)
         self.rows = RowRelay(port, self.local_workers)
-        self.pieces = Pieces()
+        self.pieces, self.swarm = Pieces(), Swarm(port, me)
 
         # Only `directives.py` changes these, when it hears from the leader.
         self.view: View | None = None

@@ -8,18 +8,22 @@ cannot pass meanwhile, and a fault makes the next view begin again.
 """
 
 from collections.abc import Callable, Sequence
+from functools import partial
+
+import numpy as np
 
 from samestep.core.carried import NOTHING_SINCE
 from samestep.core.entries import Machine, View
-from samestep.core.messages.gathering import BlobId, BlobOffer, BlobPiece, BlobRequest, OfGathering
+from samestep.core.messages.blocks import Label
+from samestep.core.messages.gathering import BlobId, BlobOffer
 from samestep.core.messages.workers import GiveCarried
-from samestep.core.reduce.arithmetic import checksum
 from samestep.core.reduce.combine import Bytes
 from samestep.protocol.layout import among_contributors, checkpoint_writers
+from samestep.protocol.member.blocks.swarm import Swarm
 from samestep.protocol.member.local_workers import LocalWorkers
-from samestep.protocol.member.reduction import Garbled
-from samestep.protocol.member.state_transfer import PIECE_BYTES
 from samestep.protocol.ports import Gathered, MemberPort
+
+_KIND = "carried"  # Such a label's index is a rank.
 
 
 class Gathering:
@@ -28,6 +32,7 @@ class Gathering:
     def __init__(
         self,
         port: MemberPort,
+        swarm: Swarm,
         me: Machine,
         view: View,
         following: Sequence[int],
@@ -37,18 +42,21 @@ class Gathering:
         working = among_contributors(view, following)
         self._writers, self._machines = checkpoint_writers(working), working.machines
         self.is_awaited = me in self._writers
-        self._port, self._me, self._then = port, me, then
+        self._port, self._swarm, self._me, self._then = port, swarm, me, then
         self._attempt, self._world_size = (view.number, step), view.world_size
         self._own: dict[BlobId, Bytes] | None = None  # Set when it is offered.
+        self._own_by_label: dict[Label, Bytes] = {}
         self._unheard = set(self._machines)
         self._given: dict[int, BlobId] = {}
         self._modes: str | None = None
-        self._pieces: dict[BlobId, dict[int, Bytes]] = {}  # By offset.
-        self._checksums: dict[BlobId, int] = {}  # Of the pieces so far, while some are missing.
+        self._blobs: dict[BlobId, Bytes] = {}
+        self._coming: set[BlobId] = set()
 
     def advance(self, local_workers: LocalWorkers) -> None:
         """Asks the workers that have the step's state. Those that are to get it are waited for."""
         if self._own is not None:
+            for label in filter(self._own_by_label.__contains__, self._swarm.asked):
+                self._swarm.offer(label, self._own_by_label[label])
             return
         step, workers = self._attempt[1], [x for x in local_workers.present if not x.exited]
         givers = [each for each in workers if each.step == step]
@@ -60,66 +68,50 @@ class Gathering:
             return
         given = {each.rank: each.carried for each in givers if each.carried}
         self._own = dict(given.values())
+        self._own_by_label = {Label(_KIND, step, rank): x[1] for rank, x in given.items()}
         modes = max(((x.rank, x.modes) for x in givers if x.carried), default=(0, ""))[1]
         offer = BlobOffer(*self._attempt, self._me, {k: x[0] for k, x in given.items()}, modes)
         for writer in self._writers:
             if writer == self._me:
-                self.receive(offer, None)
+                self.receive(offer)
             else:
                 self._port.network.to_peer(writer, offer)
 
-    def receive(self, message: OfGathering, payload: Bytes | None) -> None:
-        """Raises `Garbled`."""
-        match message:
-            case BlobOffer():
-                self._take_offer(message)
-            case BlobRequest():
-                self._serve(message)
-            case BlobPiece():
-                assert payload is not None
-                self._take_piece(message, payload)
-        if self.is_awaited and not (self._unheard or self._checksums):
-            self.is_awaited = False
-            self._then(self._gathered())
+    def close(self) -> None:
+        self._swarm.drop_if(lambda label: label.kind == _KIND)
 
-    def _take_offer(self, offer: BlobOffer) -> None:
+    def receive(self, offer: BlobOffer) -> None:
         self._unheard.discard(offer.sender)
         self._given |= offer.given
         if max(self._given, default=None) in offer.given:
             self._modes = offer.modes
-        for blob in offer.given.values():
-            if blob in self._pieces:
+        for rank, blob in offer.given.items():
+            if blob in self._blobs or blob in self._coming:
                 continue
-            self._pieces[blob] = {}
             if self._own and blob in self._own:
-                self._pieces[blob][0] = self._own[blob]
-            elif blob.size:
-                self._checksums[blob] = 0
-                request = BlobRequest(*self._attempt, self._me, blob)
-                self._port.network.to_peer(offer.sender, request)
+                self._blobs[blob] = self._own[blob]
+            elif not blob.size:
+                self._blobs[blob] = np.empty(0, np.uint8)
+            else:
+                self._coming.add(blob)
+                label, into = Label(_KIND, offer.step, rank), np.empty(blob.size, np.uint8)
+                self._swarm.want(label, offer.sender, partial(self._take, blob), into)
+        self._end_if_complete()
 
-    def _serve(self, request: BlobRequest) -> None:
-        assert self._own is not None
-        data = self._own[request.blob]
-        for offset in range(0, len(data), PIECE_BYTES):
-            piece = BlobPiece(*self._attempt, self._me.id, request.blob, offset)
-            self._port.network.to_peer(request.sender, piece, data[offset : offset + PIECE_BYTES])
+    def _take(self, blob: BlobId, data: Bytes) -> None:
+        self._blobs[blob] = data
+        self._coming.remove(blob)
+        self._end_if_complete()
 
-    def _take_piece(self, piece: BlobPiece, payload: Bytes) -> None:
-        blob, pieces = piece.blob, self._pieces[piece.blob]
-        if piece.offset in pieces:
-            return
-        pieces[piece.offset] = payload
-        self._checksums[blob] += checksum(payload, piece.offset)
-        if len(pieces) * PIECE_BYTES >= blob.size:
-            if self._checksums[blob] % 2**64 != blob.digest:
-                raise Garbled(next(each for each in self._machines if each.id == piece.sender))
-            del self._checksums[blob]
+    def _end_if_complete(self) -> None:
+        if self.is_awaited and not (self._unheard or self._coming):
+            self.is_awaited = False
+            self._then(self._gathered())
 
     def _gathered(self) -> Gathered:
         by_rank = [self._given.get(rank) for rank in range(self._world_size)]
         numbers = {blob: n for n, blob in enumerate(dict.fromkeys(filter(None, by_rank)))}
-        blobs = [[data for _, data in sorted(self._pieces[blob].items())] for blob in numbers]
+        blobs = [[self._blobs[blob]] if blob.size else [] for blob in numbers]
         # If no rank carries anything, the file must not depend on when its workers began.
         heads = {bytes(pieces[0][: len(NOTHING_SINCE)]) for pieces in blobs if pieces}
         return Gathered(

@@ -39,11 +39,12 @@ class Member:
         steps = Steps(self.context, self.heartbeats)
         self._directives = Directives(self.context, self.heartbeats, steps)
         self._workers = WorkerRouter(self.context, self.heartbeats, steps)
-        self._peers, self._follower = steps.peers, steps.follower
+        self._peers, self._follower, self._supplier = steps.peers, steps.follower, steps.supplier
 
     def tick(self) -> None:
         """Call this at least twice in each period between heartbeats."""
         self._follower.tick()
+        self._supplier.tick(fetching=self._follower.fetcher.state_step)
         self._workers.tick()
         self.heartbeats.tick()
 

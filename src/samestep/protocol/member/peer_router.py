@@ -10,10 +10,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from samestep.core.messages.agents import Packed, StateRequest, Vote
-from samestep.core.messages.following import Fetch, FetchSoon, Gone, Piece
-from samestep.core.messages.gathering import BlobOffer, BlobPiece, BlobRequest
-from samestep.core.messages.peers import Chunk, FromPeer, OfAttempt, Started, StatePiece
+from samestep.core.messages.agents import Packed, Vote
+from samestep.core.messages.blocks import OfBlocks
+from samestep.core.messages.following import Fetch, FetchSoon, Gone, Piece, StateAt
+from samestep.core.messages.gathering import BlobOffer
+from samestep.core.messages.peers import Chunk, FromPeer, OfAttempt, Started
 from samestep.core.messages.shards import PiecePart, PieceRequest
 from samestep.core.reduce.combine import Bytes
 from samestep.protocol.halt import MustHalt
@@ -46,6 +47,7 @@ class PeerRouter:
     ) -> None:
         self._supplier, self._fetcher = supplier, fetcher
         self._context, self._heartbeats, self._advance = context, heartbeats, advance
+        context.swarm.on_change, context.swarm.on_damage = advance, heartbeats.damaged
         self._early: list[tuple[OfAttempt | _Damage, Bytes]] = []
         self._backlog = Backlog(context.port, context.note_progress)
 
@@ -54,8 +56,12 @@ class PeerRouter:
             self._supplier.serve(message)
         elif isinstance(message, FetchSoon):
             self._supplier.expected.add(message.sender)
-        elif isinstance(message, Gone | Piece):
+        elif isinstance(message, Gone | Piece | StateAt):
             self._fetcher.receive(message, payload)
+        elif isinstance(message, OfBlocks):
+            self._context.swarm.receive(message, payload)
+            if len(payload):
+                self._context.note_progress()
         else:
             self._to_attempt(message, payload)
 
@@ -67,8 +73,7 @@ class PeerRouter:
         theirs, ours = (message.view, message.step), (context.directive.view, context.step)
         if theirs < ours:
             return
-        attempt, transfer = context.attempt, context.transfer
-        current = theirs == ours
+        attempt, current = context.attempt, theirs == ours
         try:
             match message:
                 case Chunk() | Started() if current and attempt and attempt.accepts(message.spec):
@@ -77,15 +82,9 @@ class PeerRouter:
                     attempt.packs.hear(message)
                 case Vote() if current and attempt:
                     attempt.collect(message)
-                case StatePiece() if current and transfer:
-                    transfer.receive(message, payload)
-                case StateRequest() if current and transfer:
-                    transfer.serve(message)
+                case BlobOffer() if current and context.gathering:
+                    context.gathering.receive(message)
                     self._advance()
-                case BlobOffer() | BlobRequest() | BlobPiece() if current and context.gathering:
-                    context.gathering.receive(message, payload)
-                    if attempt:
-                        attempt.try_vote()
                 case PieceRequest() | PiecePart() if current and context.moves:
                     context.moves.receive(message, payload)
                 case _Damage() if current:

@@ -4,79 +4,62 @@ The state comes from a live worker, a checkpoint file or other machines, as the 
 to new workers, to other machines and to disk. Each attempt has a `StateTransfer` of its own.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from samestep.core.entries import Machine, StateSource, View
-from samestep.core.messages.agents import Directive, StateRequest
-from samestep.core.messages.peers import StatePiece
+from samestep.core.messages.agents import Directive
+from samestep.core.messages.blocks import Label
 from samestep.core.messages.workers import Admit, Donate
-from samestep.core.reduce.arithmetic import checksum
 from samestep.core.reduce.combine import Bytes
 from samestep.protocol.leader.proofs import Evidence
-from samestep.protocol.leader.recovery import OTHER_INITIAL_STATE, no_way_back
+from samestep.protocol.leader.recovery import OTHER_INITIAL_STATE
+from samestep.protocol.member.blocks.download import Stored
+from samestep.protocol.member.blocks.routes import route, takers_by_donor
+from samestep.protocol.member.blocks.swarm import Swarm
 from samestep.protocol.member.local_workers import LocalWorkers
 from samestep.protocol.member.worker import Worker
 from samestep.protocol.ports import MemberPort
 
-PIECE_BYTES = 1 << 20
-_FAN_OUT = 4
-
-
-def supplier(view: View, machine: int) -> Machine:
-    """The machine that one without the state asks for it.
-
-    The first few such machines ask the donors, and the rest get the state from those, down a tree.
-    A lone donor outside the view is asked by the first alone, as no other link to it may work.
-    """
-    turn, roots = view.needy.index(machine), max(2, len(view.donors))
-    if len(view.donors) == 1 and view.donors[0] not in view.machines:
-        roots = 1
-    if turn < roots:
-        return view.donors[turn % len(view.donors)]
-    parent = view.needy[(turn - roots) // _FAN_OUT]
-    return next(each for each in view.machines if each.id == parent)
-
 
 class StateTransfer:
-    """`changed(trouble)` is called when the state arrives, or with the reason why it cannot.
-
-    If it arrives damaged, `damaged(sender)` is called instead.
-    """
+    """`changed(trouble)` is called when the state arrives, or with the reason why it cannot."""
 
     def __init__(
         self,
         port: MemberPort,
         local_workers: LocalWorkers,
+        swarm: Swarm,
         me: Machine,
         view: View,
         step: int,
         changed: Callable[[str], None],
-        damaged: Callable[[int], None],
         *,
         directive: Directive,
     ) -> None:
-        self.loading = False
-        self._reading_since: float | None = None
-        self._port, self._local_workers = port, local_workers
-        self._me, self._view, self._step = me, view, step
-        self._changed, self._damaged, self._directive = changed, damaged, directive
+        self._port, self._local_workers, self._swarm = port, local_workers, swarm
+        self._me, self._view, self._step, self._label = me, view, step, Label("state", step)
+        self._changed, self._directive = changed, directive
         self._state: Bytes | None = None
-        self._digest, self._is_another = 0, False
-        self._asked = False
+        self._asked = self._is_comparing = self._is_other = self._is_closed = False
+        at_start, is_saved = step == view.start, view.source is StateSource.CHECKPOINT
+        self._is_from_checkpoint = at_start and is_saved
+        self._downloads = at_start and (is_saved or me.id in view.needy)
         # A request would come when the donor has begun its body, and wait for that to end.
-        needy = view.needy if step == view.start and me in view.donors else ()
-        self._will_be_asked = any(
-            me == supplier(view, each) for each in needy[: len(view.donors) + 1]
-        )
+        self._offers = at_start and not is_saved and me in view.donors
+        self._offers = self._offers and me in takers_by_donor(view)
         self._takers: list[Callable[[Bytes], None]] = []
-        self._arriving: Bytes | None = None
-        self._pieces: set[int] = set()  # Their offsets.
-        self._unplaced: list[tuple[StatePiece, Bytes]] = []
+
+    @property
+    def loading(self) -> bool:
+        return self._is_comparing or self._swarm.is_at_work
 
     @property
     def reading_s(self) -> float:
-        """How long the current read of a checkpoint file has lasted, or 0 if there is none."""
-        return 0.0 if self._reading_since is None else self._port.now() - self._reading_since
+        return self._swarm.reading_s
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._swarm.drop(self._label)
 
     def give(self, taker: Callable[[Bytes], None]) -> None:
         """Hands the state to `taker` now, or once `advance` has obtained it."""
@@ -86,10 +69,9 @@ class StateTransfer:
             taker(self._state)
 
     def advance(self, *, admit: bool) -> None:
-        """Asks for the state if anyone needs it, and with `admit` gives it to joining workers.
-
-        Raises `MustHalt` if a checkpoint does not give the state that the view names.
-        """
+        """Asks for the state if anyone needs it, and with `admit` gives it to joining workers."""
+        if self._downloads and self._label in self._swarm.asked:
+            self._download()
         newcomers = [
             worker
             for worker in self._local_workers.all
@@ -97,85 +79,50 @@ class StateTransfer:
             if not worker.absent or (worker.joining and self._local_workers.admits_absent)
         ]
         if self._state is None:
-            if (newcomers or self._takers or self._will_be_asked) and not self._asked:
+            if (newcomers or self._takers or self._offers) and not self._asked:
                 self._asked = self._ask(admit)
             return
-        if self._is_another:
-            self._refuse()
+        if self._is_other:  # The leader may know of a checkpoint to wait for.
+            self._local_workers.replace_all()
+            self._changed(OTHER_INITIAL_STATE)
             return
         for worker in newcomers:
             if admit and worker.start is not None and worker.step is None:
                 self._admit(worker, self._state)
 
-    def obtained(self, state: Bytes, expected: int | None = None) -> None:
-        """Takes the state. If it came over the network, `expected` is the digest it must have."""
+    def donated(self, state: Bytes, sizes: Sequence[int]) -> None:
+        """Takes a worker's snapshot, whose blocks have these sizes."""
+        expected = self._view.state_digest
 
-        def examine() -> int:
-            wanted, is_read = view.state_digest, view.source is StateSource.CHECKPOINT
-            if wanted is not None and not is_read:  # A disk checks what it reads.
-                self._is_another = not self._port.disk.is_saved_as(state, wanted)
-            return checksum(state)
+        def compared(is_same: bool) -> None:
+            self._is_comparing, self._is_other = False, not is_same
+            if is_same and self._offers and not self._is_closed:
+                self._swarm.offer(self._label, state, sizes)
+            self._obtained(state)
 
-        def hashed(digest: int) -> None:
-            self.loading = False
-            if expected not in (None, digest):
-                self._damaged(supplier(view, self._me.id).id)
-                return
-            self._state, self._digest = state, digest
-            while self._takers:
-                self._takers.pop()(state)
-            self._changed("")
-
-        view = self._view
-        if self._step == view.start and (view.needy or view.state_digest is not None):
-            self.loading = True
-            self._port.compute(examine, hashed)
-        else:  # No machine will fetch it, and there is nothing to compare it with.
-            hashed(0)
-
-    def serve(self, fetch: StateRequest) -> None:
-        """Sends another machine the state."""
-
-        def send(state: Bytes) -> None:
-            for offset in range(0, len(state), PIECE_BYTES):
-                piece = StatePiece(fetch.view, fetch.step, len(state), self._digest, offset)
-                payload = state[offset : offset + PIECE_BYTES]
-                self._port.network.to_peer(fetch.sender, piece, payload)
-
-        self.give(send)
-
-    def receive(self, piece: StatePiece, payload: Bytes) -> None:
-        if piece.offset in self._pieces:
+        if self._is_from_checkpoint or self._state is not None:  # An earlier view asked for it.
             return
-        if not self._pieces:  # Taking gigabytes of memory can last longer than a heartbeat.
-            self.loading = True
-            self._port.compute(lambda: self._port.allocate(piece.size), self._allocated)
-        self._pieces.add(piece.offset)
-        self._unplaced.append((piece, payload))
-        if self._arriving is not None and not self.loading:
-            self._place_pieces(self._arriving)
+        if self._step == self._view.start and expected is not None:
+            self._is_comparing = True
+            self._port.compute(lambda: self._port.disk.is_saved_as(state, expected), compared)
+        else:
+            compared(True)
 
-    def _allocated(self, memory: Bytes) -> None:
-        self._arriving = memory
-        self._place_pieces(memory)
+    def _obtained(self, state: Bytes) -> None:
+        self._state = state
+        while self._takers:
+            self._takers.pop()(state)
+        self._changed("")
 
-    def _place_pieces(self, state: Bytes) -> None:
-        """Copies the pieces that have come so far, on another thread."""
-        pieces, self._unplaced = self._unplaced, []
-
-        def copy() -> None:
-            for piece, payload in pieces:
-                state[piece.offset : piece.offset + len(payload)] = payload
-
-        def copied(_: None) -> None:
-            self.loading = False
-            if self._unplaced:
-                self._place_pieces(state)
-            elif len(self._pieces) * PIECE_BYTES >= len(state):
-                self.obtained(state, expected=pieces[0][0].digest)
-
-        self.loading = True
-        self._port.compute(copy, copied)
+    def _download(self) -> None:
+        trouble = f"a copy of the checkpoint of step {self._step} is damaged or missing"
+        self._swarm.want(
+            self._label,
+            route(self._view, self._me),
+            self._obtained,
+            stored=Stored(self._step, self._view.state_digest or 0, lambda: self._changed(trouble)),
+            workers=self._local_workers,
+        )
 
     def _ask(self, admit: bool) -> bool:
         """Asks the nearest source for the state. Returns False if it is too early to ask."""
@@ -187,34 +134,16 @@ class StateTransfer:
             self._admit(workers[0], None)
         holders = [worker for worker in workers if worker.can_donate and worker.step == self._step]
         # A worker's snapshot would lack the carried bytes of the file that it was restored from.
-        if holders and not (at_start and view.source is StateSource.CHECKPOINT):
+        if holders and not self._is_from_checkpoint:
             holders = [worker for worker in holders if worker.trusted] or holders
             donor = next((worker for worker in holders[::-1] if worker.blocked), holders[-1])
             donor.begin_donation(self._step)
             self._port.workers.send(donor.local_rank, Donate(self._step))
-        elif at_start and self._me.id in view.needy:
-            fetch = StateRequest(view.number, self._step, self._me)
-            self._port.network.to_peer(supplier(view, self._me.id), fetch)
-        elif at_start and view.source is StateSource.CHECKPOINT and view.state_digest is not None:
-            self.loading, self._reading_since = True, self._port.now()
-            self._port.disk.load(self._step, view.state_digest, self._loaded)
+        elif self._downloads:
+            self._download()
         else:
             self._changed("a machine lost its last copy of the state")
         return True
-
-    def _loaded(self, state: Bytes | None) -> None:
-        self.loading, self._reading_since = False, None
-        if state is None:
-            self._changed(f"a copy of the checkpoint of step {self._step} is damaged or missing")
-        else:
-            self.obtained(state)
-
-    def _refuse(self) -> None:
-        """The state is not the job's. The leader may know of a checkpoint to wait for."""
-        if self._view.source is StateSource.CHECKPOINT:
-            raise no_way_back()
-        self._local_workers.replace_all()
-        self._changed(OTHER_INITIAL_STATE)
 
     def _admit(self, worker: Worker, state: Bytes | None) -> None:
         copied = self._view.source is StateSource.LIVE and self._step > 0

@@ -56,6 +56,7 @@ class Steps:
             self._earlier = {}
         self._plans = None
         self._begin_step(step)
+        self._context.swarm.begin_view(view.number)
         try:
             self._context.pieces.begin_view(view, self._context.place)
         except MustHalt as halt:
@@ -158,6 +159,8 @@ class Steps:
         else:
             if not follower.fetcher.asked_for_state:
                 self._begin_step(context.directive.step)
+            elif (coming := follower.fetcher.state_step) is not None and coming < context.step:
+                self._begin_step(coming)  # The others keep their results from this step on.
             if (step := follower.restore()) is None:
                 return
             self._begin_step(step)
@@ -168,6 +171,7 @@ class Steps:
         self, workers: list[Worker], results: list[Item], found: Findings, *, voted: bool
     ) -> None:
         context, step = self._context, self._context.step
+        context.swarm.forget()
         start = context.local_workers.start  # A new leader's first directive has no `counts`.
         view = context.view
         if start and start.balance and view and view.machines[1:] and step >= view.ahead:
@@ -190,6 +194,12 @@ class Steps:
         context = self._context
         if context.attempt is not None:
             context.attempt.close()
+        if context.transfer is not None:
+            context.transfer.close()
+        if context.gathering is not None:
+            context.gathering.close()
+        if context.place is None:
+            context.swarm.forget()
         if step != context.step:
             self._earlier = {}
             if step == self._earlier_ahead[0]:
@@ -228,9 +238,8 @@ class Steps:
             else:
                 self.advance()
 
-        damaged = partial(self.peers.damaged, view.number, step)
         context.transfer = StateTransfer(
-            self._port, workers, context.me, view, step, changed, damaged, directive=directive
+            self._port, workers, context.swarm, context.me, view, step, changed, directive=directive
         )
         return context.transfer
 

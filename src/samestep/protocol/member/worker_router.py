@@ -13,6 +13,7 @@ from samestep.core.messages.workers import (
     Crashing,
     Donation,
     Done,
+    Filled,
     FromWorker,
     Joined,
     Left,
@@ -111,9 +112,12 @@ class WorkerRouter:
                 self._joined(worker, message)
             case Donation():
                 worker.end_donation(message.step)
-                self._steps.supplier.donated(message.step, data)
+                self._steps.supplier.donated(message, data)
                 if context.transfer is not None and message.step == context.step:
-                    context.transfer.obtained(data)
+                    context.transfer.donated(data, message.sizes)
+            case Filled():
+                worker.owe_shares(-1)
+                context.swarm.filled(message.blocks)
             case ShareGiven():
                 worker.owe_shares(-1)
                 self._steps.checkpoints.given(message, data)

@@ -7,17 +7,25 @@ machines, after a wait that doubles.
 
 from collections import defaultdict
 from collections.abc import Callable
+from functools import partial
+from typing import NamedTuple
 
 from samestep.core.entries import Machine
-from samestep.core.messages.following import Fetch, FetchSoon, Gone, Piece
+from samestep.core.messages.following import Fetch, FetchSoon, Gone, Piece, StateAt
 from samestep.core.reduce.combine import Bytes
 from samestep.core.reduce.teams import form
 from samestep.protocol.layout import contributors
 from samestep.protocol.member.context import Context
 from samestep.protocol.member.following.parcels import Inbox, Parcel
+from samestep.protocol.member.following.supplier import label_of_state
 
 # How far a follower asks ahead, so that it need not wait for a round trip at each step.
 _AHEAD_BYTES, _LEAST_AHEAD, _MOST_AHEAD = 64 << 20, 2, 32
+
+
+class State(NamedTuple):
+    step: int
+    data: Bytes
 
 
 class Fetcher:
@@ -27,7 +35,8 @@ class Fetcher:
         self, context: Context, changed: Callable[[], None], damaged: Callable[[int], None]
     ) -> None:
         self.results: dict[int, Parcel] = {}  # By step.
-        self.state: Parcel | None = None
+        self.state: State | None = None
+        self.state_step: int | None = None  # It is known while the state is on its way.
         self.heard_at = -float("inf")  # When a piece last came.
         self._context, self._port, self._changed = context, context.port, changed
         self._inbox = Inbox(context.port, self._arrived, damaged)
@@ -44,14 +53,15 @@ class Fetcher:
         """Whatever was on its way may be lost."""
         self._asked.clear()
         self._lacking.clear()
-        self.state = self._told = None
+        self.state = self.state_step = self._told = None
         self.results = {at: each for at, each in self.results.items() if at == self._context.step}
 
     def move_to(self, step: int) -> None:
-        """The workers have the state of this step now."""
-        self.state = None
+        if self._context.local_workers.have_state:
+            self.state = self.state_step = None
+            self._asked.discard(None)
         self._inbox.drop_before(step)
-        self._asked = {at for at in self._asked if at is not None and at >= step}
+        self._asked = {at for at in self._asked if at is None or at >= step}
         for held in self.results, self._lacking:
             for at in [at for at in held if at is not None and at < step]:
                 del held[at]
@@ -80,17 +90,22 @@ class Fetcher:
             self._asked.discard(step)
             self.results.pop(step, None)
 
-    def receive(self, message: Piece | Gone, payload: Bytes) -> None:
+    def receive(self, message: Piece | Gone | StateAt, payload: Bytes) -> None:
         if isinstance(message, Gone):
             self.reject(message.sender, message.step)
             self._changed()
-        elif (None if message.label.spec is None else message.step) in self._asked:
+        elif isinstance(message, StateAt):
+            self._get_state(message)
+        elif message.step in self._asked:
             self.heard_at = self._quiet_since = self._port.now()
             self._inbox.receive(message, payload)
 
     def tick(self) -> None:
         context, now = self._context, self._port.now()
         is_due = context.step < context.directive.step and context.step not in self.results
+        if self.state_step is not None and self.state is None:
+            quiet_s = context.swarm.quiet_s(label_of_state(self.state_step))
+            self.heard_at = self._quiet_since = now - quiet_s
         if self.state or self._inbox.unpacking or not (is_due or self.asked_for_state):
             self._quiet_since = now
         policy = context.policy
@@ -98,7 +113,22 @@ class Fetcher:
         if now - self._quiet_since > patience_s * 2**self._misses:
             self._misses, self._turn, self._quiet_since = self._misses + 1, self._turn + 1, now
             self._asked.clear()
+            if self.state_step is not None:
+                context.swarm.drop(label_of_state(self.state_step))
+                self.state_step = None
             self._changed()
+
+    def _get_state(self, offer: StateAt) -> None:
+        context, is_awaited = self._context, self.asked_for_state and self.state_step is None
+        if is_awaited and offer.view == context.directive.view:
+            self.state_step, label = offer.step, label_of_state(offer.step)
+            then = partial(self._state_arrived, offer.step)
+            context.swarm.drop(label)  # Workers that have since been replaced may have had it.
+            context.swarm.want(label, offer.source, then, workers=context.local_workers)
+            self._changed()
+
+    def _state_arrived(self, step: int, data: Bytes) -> None:
+        self._misses, self.state = 0, State(step, data)
 
     def _ask(self, step: int | None) -> None:
         if step not in self._asked and (supplier := self._supplier(step)):
@@ -130,9 +160,7 @@ class Fetcher:
 
     def _arrived(self, parcel: Parcel) -> None:
         self._misses = 0
-        if parcel.items[0].spec is None:
-            self.state = parcel if self.asked_for_state else None
-        elif parcel.step in self._asked:
+        if parcel.step in self._asked:
             self.results.setdefault(parcel.step, parcel)
             fits = _AHEAD_BYTES // sum(len(each.data) for each in parcel.items)
             self._ahead = min(max(fits, _LEAST_AHEAD), _MOST_AHEAD)

@@ -71,7 +71,7 @@ class Follower:
                 reading=context.directive.reading,
                 job=context.view.job,
             )
-            self._port.workers.send(worker.local_rank, order, state.items[0].data)
+            self._port.workers.send(worker.local_rank, order, state.data)
         return state.step
 
     def run(self) -> Parcel | None:
@@ -152,7 +152,6 @@ def deliver(
     for worker, run in unserved:
         run.parcel_from = sender
         for result in lent:
-            assert result.spec is not None
             run.note_delivery(set(names_in(result)))
             message = Result(result.spec, result is not lent[-1], result.listing)
             port.workers.send(worker.local_rank, message, result.data)

@@ -1,4 +1,4 @@
-"""Sends a step's results, or a state, from one agent to another, in pieces and with checksums."""
+"""Sends a step's results from one agent to another, in pieces and with checksums."""
 
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
@@ -18,9 +18,9 @@ _LARGE_BYTES = 64 << 20  # So few results of this size are ever kept that they n
 
 
 class Item(NamedTuple):
-    """A result, or with no spec a state."""
+    """A result."""
 
-    spec: Spec | None
+    spec: Spec
     data: Bytes
     listing: bytes = b""  # For a pack, the keys that it holds.
     aside: bool = False  # Whether it is in the agent's private memory. See `set_aside`.
@@ -128,9 +128,8 @@ class _Unfinished:
     def unpack(self, port: MemberPort) -> list[Item] | None:
         items = []
         for index, label in sorted(self.labels.items()):
-            allocate = port.allocate if label.spec is None else port.data.allocate
-            aside = label.spec is not None and label.size < _LARGE_BYTES
-            data = np.empty(label.size, np.uint8) if aside else allocate(label.size)
+            aside = label.size < _LARGE_BYTES
+            data = np.empty(label.size, np.uint8) if aside else port.data.allocate(label.size)
             for offset in _offsets(label):
                 payload, room = self._payloads.pop((index, offset)), data[offset:][:PIECE_BYTES]
                 if len(payload) != len(room):

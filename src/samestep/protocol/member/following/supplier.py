@@ -1,6 +1,9 @@
 """Keeps the results of committed steps, and gives them, or the state, to followers that ask.
 
 The leader says from which step on results are to be kept, and so bounds their memory.
+
+A follower that asks for the state while an earlier one is still getting it is sent to the last of
+those. So they form a chain, which costs this machine one snapshot and one copy on its link.
 """
 
 import json
@@ -11,14 +14,21 @@ import numpy as np
 
 from samestep.core.entries import Machine
 from samestep.core.messages.agents import Findings
-from samestep.core.messages.following import Fetch, Gone
-from samestep.core.messages.workers import Donate
+from samestep.core.messages.blocks import Label
+from samestep.core.messages.following import Fetch, Gone, StateAt
+from samestep.core.messages.workers import Donate, Donation
 from samestep.core.reduce import packing
 from samestep.core.reduce.combine import Bytes
 from samestep.core.reduce.spec import KEY_LIST, Name, Spec
 from samestep.protocol.member.context import Context
 from samestep.protocol.member.following import parcels
 from samestep.protocol.member.following.parcels import Item, Parcel
+
+_KIND = "state for followers"
+
+
+def label_of_state(step: int) -> Label:
+    return Label(_KIND, step)
 
 
 class Supplier:
@@ -28,6 +38,8 @@ class Supplier:
         # Who waits for each step's commit. Those that wait for the state are listed under None.
         self._askers: defaultdict[int | None, set[Machine]] = defaultdict(set)
         self.expected: set[int] = set()  # The agents that are going to ask for the state.
+        self._chain: list[Machine] = []  # Those that share the last snapshot, in order,
+        self._chain_step = 0  # and its step.
 
     @property
     def gives_soon(self) -> bool:
@@ -38,11 +50,14 @@ class Supplier:
         """Followers ask again in each view. A job that has gone back makes its results again."""
         self._askers.clear()
         self.expected.clear()
+        self._chain = []
         step = self._context.step if self._context.place is not None else 0
         self._kept = {at: results for at, results in self._kept.items() if at < step}
 
     def keep(self, step: int, results: list[Item], voted: Findings) -> None:
         """Call when this machine applies a committed step."""
+        if self._chain and self._chain[0].id not in self._context.directive.following:
+            self._chain = []  # No newcomer may begin before a step that has recalled followers.
         of_pass = Findings(names=voted.names, layers=voted.layers)
         self._kept[step] = Parcel(self._context.me.id, step, parcels.set_aside(results), of_pass)
         for machine in self._askers.pop(step, ()):
@@ -53,8 +68,7 @@ class Supplier:
     def serve(self, fetch: Fetch) -> None:
         context, step = self._context, fetch.step
         if step is None:
-            self._askers[None].add(fetch.sender)
-            self._ask_for_state()
+            self._serve_state(fetch.sender)
         elif step in self._kept:
             self._send_results(step, fetch.sender)
         elif step < context.step:
@@ -62,11 +76,39 @@ class Supplier:
         else:
             self._askers[step].add(fetch.sender)
 
-    def donated(self, step: int, state: Bytes) -> None:
-        for machine in self._askers.pop(None, ()):
-            self.expected.discard(machine.id)
-            parcel = Parcel(self._context.me.id, step, [Item(None, state)], Findings())
-            parcels.send(self._port, parcel, machine)
+    def donated(self, donation: Donation, state: Bytes) -> None:
+        if askers := sorted(self._askers.pop(None, ()), key=lambda machine: machine.id):
+            self._chain, self._chain_step = [], donation.step
+            self._context.swarm.offer(label_of_state(self._chain_step), state, donation.sizes)
+        for machine in askers:
+            self._add_to_chain(machine)
+
+    def tick(self, *, fetching: int | None) -> None:
+        """Frees the states that no follower is getting. This machine may be `fetching` one."""
+        swarm, policy = self._context.swarm, self._context.policy
+
+        def is_done(label: Label) -> bool:
+            wait_s = policy.machine_timeout_s if swarm.is_in_demand(label) else policy.heartbeat_s
+            return label.kind == _KIND and label.step != fetching and swarm.quiet_s(label) > wait_s
+
+        swarm.drop_if(is_done)
+
+    def _serve_state(self, machine: Machine) -> None:
+        context, chain, step = self._context, self._chain, self._chain_step
+        can_catch_up = step == context.step or step in self._kept
+        is_moving = context.swarm.is_in_demand(label_of_state(step))
+        if chain and machine not in chain and can_catch_up and is_moving:
+            self._add_to_chain(machine)
+        else:
+            self._askers[None].add(machine)
+            self._ask_for_state()
+
+    def _add_to_chain(self, machine: Machine) -> None:
+        context = self._context
+        source = self._chain[-1] if self._chain else context.me
+        self._chain.append(machine)
+        offer = StateAt(context.directive.view, self._chain_step, source)
+        self._port.network.to_peer(machine, offer)
 
     def _ask_for_state(self) -> None:
         """The last trusted worker has the memory ready. The step goes on while the copy travels."""
@@ -82,7 +124,6 @@ class Supplier:
 
 
 def names_in(result: Item) -> Collection[Name]:
-    assert result.spec is not None
     return packing.described(result.listing).places if result.listing else (result.spec.name,)
 
 
