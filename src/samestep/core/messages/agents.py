@@ -83,6 +83,7 @@ class Directive(Record, frozen=True, tag=True):
     covers: bool = False  # The step does not wait for a new worker that has yet to be admitted.
     lingers: bool = False  # Workers stay in their loop over the parts, in case they must cover.
     keep_from: int = 0  # Followers may still need the results of the steps from this one on.
+    all_keep_from: int = 0  # Those of each step before this one are kept by one machine only.
     hashes: bool = False  # Report the digests of slot 0, since a new worker is to repeat it.
     reading: Reading = Reading()  # For new workers.
     written: tuple[str, ...] = ()  # All that the ledger has. See `Commit`.

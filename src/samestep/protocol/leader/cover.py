@@ -31,6 +31,7 @@ from samestep.protocol.leader.lateness import Lateness
 from samestep.protocol.leader.roster import Roster
 
 # Each machine keeps up to this much of results for followers, but no fewer and no more steps.
+# For new workers, which lose nothing by starting afresh, it keeps as much again as the only copy.
 KEPT_BYTES, LEAST_KEPT_STEPS, MOST_KEPT_STEPS = 1 << 30, 4, 10_000
 _CATCH_UP_S = 0.05  # A follower that is no further behind, or by one step, has caught up.
 _SOON_STEPS = 2  # A late machine that goes on within this many steps was hardly worth covering.
@@ -52,7 +53,7 @@ class Cover:
     def __init__(self, history: History, roster: Roster) -> None:
         self.following: tuple[int, ...] = ()  # Agents' ids.
         self.held_back: tuple[int, ...] = ()
-        self.keep_from = 0
+        self.keep_from = self.all_keep_from = 0
         self.needs_parts = False  # See `Following`.
         self.lateness = Lateness(history)
         self._history, self._roster = history, roster
@@ -74,6 +75,7 @@ class Cover:
         self._stateless &= set(view.behind)
         self._joined: set[int] = set()  # Those that are let go when the step has ended.
         self.keep_from = min(self.keep_from, step - 1) if view.behind else step - 1
+        self.all_keep_from = self.keep_from
         if needs_all:
             self.need_all(step)
         if self.is_on(step) and self.recalls(step):
@@ -141,11 +143,7 @@ class Cover:
         """Chooses who follows at `step`. The step before had results of this size."""
         self._judge_guesses(step)
         self._let_go(self._joined)
-        before, heartbeats = self.following, self._roster.heartbeats
-        kept = min(max(KEPT_BYTES // max(result_bytes, 1), LEAST_KEPT_STEPS), MOST_KEPT_STEPS)
-        needed = {each: _first_needed(heartbeats.get(each)) for each in before}
-        awaited = [at for each, at in needed.items() if at <= step - kept and self._at_work(each)]
-        self.keep_from = min([max(min([step - 1, *needed.values()]), step - kept), *awaited])
+        before, awaited = self.following, not self._keep_results(step, result_bytes)
         if needs_all or awaited or not self._laggards.awaited.keys().isdisjoint(before):
             self.need_all(step)
         if self.is_on(step) and recall:
@@ -217,6 +215,23 @@ class Cover:
     def is_awaited(self, agent: int) -> bool:
         """Whether covering this machine for being late is known to be of no use."""
         return agent in self._laggards.awaited and self._fresh(agent) is not None
+
+    def _keep_results(self, step: int, result_bytes: int) -> bool:
+        """Returns False if a follower that is at work needs more than can be kept."""
+        fitting = KEPT_BYTES // max(result_bytes, 1)
+        self.keep_from, self.all_keep_from, is_enough = step - 1, step - max(fitting, 1), True
+        for agent in self.following:
+            heartbeat = self._roster.heartbeats.get(agent)
+            is_new = heartbeat is not None and Trust.TRUSTED not in heartbeat.trust
+            keepers = len(self._view.machines) - len(self.following) if is_new else 1
+            limit = step - min(max(fitting, LEAST_KEPT_STEPS) * keepers, MOST_KEPT_STEPS)
+            if (first := _first_needed(heartbeat)) <= limit and self._at_work(agent):
+                is_enough = False
+            else:
+                first = max(first, limit)
+            self.keep_from = min(self.keep_from, first)
+            self.all_keep_from = min(self.all_keep_from, step if is_new else first)
+        return is_enough
 
     def _judge_guesses(self, step: int) -> None:
         """Catching up may take long, so it is enough that a late machine has moved on."""

@@ -360,6 +360,7 @@ class Running:
             covers=cover.is_on(step) and self._view.source is StateSource.LIVE,
             lingers=cover.lingers(step),
             keep_from=cover.keep_from,
+            all_keep_from=cover.all_keep_from,
             hashes=self._hashes,
             past=history.past,
             written=history.written,

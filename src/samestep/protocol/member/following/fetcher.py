@@ -17,7 +17,7 @@ from samestep.core.reduce.teams import form
 from samestep.protocol.layout import contributors
 from samestep.protocol.member.context import Context
 from samestep.protocol.member.following.parcels import Inbox, Parcel
-from samestep.protocol.member.following.supplier import label_of_state
+from samestep.protocol.member.following.supplier import keeper_of, label_of_state
 
 # How far a follower asks ahead, so that it need not wait for a round trip at each step.
 _AHEAD_BYTES, _LEAST_AHEAD, _MOST_AHEAD = 64 << 20, 2, 32
@@ -139,6 +139,10 @@ class Fetcher:
 
     def _supplier(self, step: int | None) -> Machine | None:
         able = [each for each in self._suppliers() if each.id not in self._lacking[step]]
+        view, directive = self._context.view, self._context.directive
+        if view and step is not None and step < directive.all_keep_from and not self._misses:
+            keeper = keeper_of(step, contributors(view, directive.following))
+            able = [keeper] if keeper in able else able
         able = able if self._misses else self._team_mates(able) or able
         turn = (step or 0) + self._turn + (self._context.place or 0)
         return able[turn % len(able)] if able else None

@@ -1,14 +1,15 @@
 """Keeps the results of committed steps, and gives them, or the state, to followers that ask.
 
-The leader says from which step on results are to be kept, and so bounds their memory.
+The leader says from which step on results are to be kept, and so bounds their memory. The machines
+take turns to keep the older ones.
 
 A follower that asks for the state while an earlier one is still getting it is sent to the last of
 those. So they form a chain, which costs this machine one snapshot and one copy on its link.
 """
 
 import json
-from collections import defaultdict
-from collections.abc import Collection
+from collections import defaultdict, deque
+from collections.abc import Collection, Sequence
 
 import numpy as np
 
@@ -31,10 +32,15 @@ def label_of_state(step: int) -> Label:
     return Label(_KIND, step)
 
 
+def keeper_of(step: int, voters: Sequence[Machine]) -> Machine:
+    return voters[step % len(voters)]
+
+
 class Supplier:
     def __init__(self, context: Context) -> None:
         self._context, self._port = context, context.port
         self._kept: dict[int, Parcel] = {}  # By rising step.
+        self._recent: deque[int] = deque()  # Those of its steps that another machine keeps longer.
         # Who waits for each step's commit. Those that wait for the state are listed under None.
         self._askers: defaultdict[int | None, set[Machine]] = defaultdict(set)
         self.expected: set[int] = set()  # The agents that are going to ask for the state.
@@ -53,6 +59,7 @@ class Supplier:
         self._chain = []
         step = self._context.step if self._context.place is not None else 0
         self._kept = {at: results for at, results in self._kept.items() if at < step}
+        self._recent = deque(at for at in self._recent if at < step)
 
     def keep(self, step: int, results: list[Item], voted: Findings) -> None:
         """Call when this machine applies a committed step."""
@@ -62,7 +69,13 @@ class Supplier:
         self._kept[step] = Parcel(self._context.me.id, step, parcels.set_aside(results), of_pass)
         for machine in self._askers.pop(step, ()):
             self._send_results(step, machine)
-        while self._kept and (oldest := next(iter(self._kept))) < self._context.directive.keep_from:
+        context, directive = self._context, self._context.directive
+        voters = context.attempt.layout.view.machines if context.attempt else ()
+        if not voters or keeper_of(step, voters) != context.me:
+            self._recent.append(step)
+        while self._recent and self._recent[0] < max(directive.all_keep_from, directive.keep_from):
+            self._kept.pop(self._recent.popleft(), None)
+        while self._kept and (oldest := next(iter(self._kept))) < directive.keep_from:
             del self._kept[oldest]
 
     def serve(self, fetch: Fetch) -> None:
