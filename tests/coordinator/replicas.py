@@ -1,21 +1,20 @@
 """Real replicas on loopback, each with the listening socket that a coordinator would give it."""
 
 import asyncio
-import socket
+from contextlib import ExitStack
 
 from samestep.coordinator.replica import Replica
+from samestep.launcher.local import reserve_port
 from samestep.protocol.consensus import Message
 from samestep.transport.tcp import Endpoint
 
 SECRET = b"the secret of the ledger's tests"
+_PORTS = ExitStack()
 
 
 def free_addresses(count):
-    sockets = [socket.create_server(("127.0.0.1", 0)) for _ in range(count)]
-    addresses = sorted(f"127.0.0.1:{sock.getsockname()[1]}" for sock in sockets)
-    for sock in sockets:
-        sock.close()
-    return addresses
+    """They stay reserved, so that no other test takes one while its replica is down."""
+    return sorted(reserve_port(_PORTS) for _ in range(count))
 
 
 class Served:

@@ -1,5 +1,6 @@
 """The ledger's database and the rollback guard, without a cluster."""
 
+import fcntl
 import shutil
 import sqlite3
 from contextlib import closing
@@ -119,7 +120,7 @@ def test_the_terms_of_other_coordinators_decide_nothing(tmp_path):
 
 @pytest.fixture
 def addresses():
-    addresses = free_addresses(2)
+    addresses = free_addresses(3)
     yield addresses
     for address in addresses:
         remove_note(address)
@@ -160,6 +161,27 @@ def test_a_folder_that_has_served_another_address_loses_its_old_note(tmp_path, a
     vouches(addresses[0], tmp_path)
     vouches(addresses[1], tmp_path)
     assert not vouches(addresses[0], tmp_path)
+
+
+def test_it_loses_it_though_another_coordinator_sweeps_meanwhile(tmp_path, addresses, monkeypatch):
+    old, new, others = addresses
+    vouches(old, tmp_path)
+    note, flock, moved = note_path(old), fcntl.flock, []
+
+    def move_once():
+        if not moved:
+            moved.append(True)
+            vouches(new, tmp_path)
+
+    def lock_and_stall(file, how):
+        flock(file, how)
+        if getattr(file, "name", None) == str(note):
+            move_once()
+
+    monkeypatch.setattr(fcntl, "flock", lock_and_stall)
+    vouches(others, tmp_path.parent)
+    move_once()
+    assert not vouches(old, tmp_path)
 
 
 def test_notes_of_deleted_folders_are_swept(tmp_path, addresses):

@@ -147,6 +147,15 @@ def test_a_worker_is_lost_in_the_update(shell, plain_ending, trap):
     assert shared(job) == in_one_copy(job) == ALL
 
 
+def test_a_worker_of_two_is_lost_in_the_shared_update(shell, plain_ending):
+    """The new worker replays alone, and then shares the update again."""
+    trap = {"TRAP": "kill OneCopy.catch_up 6"}
+    job = run(shell, "train", "train", "Program", "--workers", 2, env=trap)
+    assert "one worker is left" in job.err
+    assert ending(shell, "train", job) == plain_ending("Program", "--workers", 1)
+    assert shared(job) == in_one_copy(job) == ALL
+
+
 def test_another_machine_gives_the_state_after_a_torn_update(shell, plain_ending):
     options = "--machines", 2, "--workers", 2
     job = run(shell, "train", "train", "Program", *options, env={"TRAP": "kill Update._apply 6"})

@@ -275,6 +275,9 @@ class LeavesGradientsAlone(Program):
             self.state["sensitivity"] = up.weight.grad.sum().item()
 
 
+CHILD = SimpleNamespace(pid=None, samestep_scratch=True)  # Or checkpoints would hold its pid.
+
+
 class KeepsOldTensors(Program):
     """What it has replaced or forked must keep the values that it had."""
 
@@ -286,14 +289,14 @@ class KeepsOldTensors(Program):
             weight.data = weight.data.clone()
         assert all(torch.equal(*pair) for pair in getattr(self, "kept", ()))
         if number == 4:
-            before, (waiting, self.go) = self.model.up.weight.detach().clone(), os.pipe()
-            self.child = os.fork()
-            if not self.child:
+            before, (waiting, CHILD.go) = self.model.up.weight.detach().clone(), os.pipe()
+            CHILD.pid = os.fork()
+            if not CHILD.pid:
                 os.read(waiting, 1)
                 os._exit(not torch.equal(before, self.model.up.weight))
-        if number == 7 and hasattr(self, "child"):
-            os.write(self.go, b"!")
-            assert os.waitpid(self.child, 0)[1] == 0
+        if number == 7 and CHILD.pid:
+            os.write(CHILD.go, b"!")
+            assert os.waitpid(CHILD.pid, 0)[1] == 0
 
 
 class ForksInC(Program):
@@ -303,14 +306,14 @@ class ForksInC(Program):
         if number == 2:
             weight = self.model.down.weight
             held = [x.detach().numpy() for x in (weight, self.optimizer.state[weight]["exp_avg"])]
-            before, (waiting, self.go) = [each.tobytes() for each in held], os.pipe()
-            self.child = ctypes.PyDLL(None).fork()
-            if not self.child:
+            before, (waiting, CHILD.go) = [each.tobytes() for each in held], os.pipe()
+            CHILD.pid = ctypes.PyDLL(None).fork()
+            if not CHILD.pid:
                 os.read(waiting, 1)
                 os._exit(before != [each.tobytes() for each in held])
         if number == 6:
-            os.write(self.go, b"!")
-            assert os.waitpid(self.child, 0)[1] == 0
+            os.write(CHILD.go, b"!")
+            assert os.waitpid(CHILD.pid, 0)[1] == 0
 
 
 class Reshapes(Program):

@@ -107,7 +107,6 @@ class RollbackGuard:
         """
         for path in own.parent.iterdir():
             with suppress(OSError), path.open("rb") as file:
-                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
                 content = file.read()
                 folder = content[_NOTE.size :]
                 if (
@@ -115,4 +114,6 @@ class RollbackGuard:
                     or folder == self._ledger_folder
                     or (folder and not os.path.exists(folder))
                 ):
+                    # Not before: its own ledger's sweep would take a locked note for one in use.
+                    fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
                     path.unlink()
