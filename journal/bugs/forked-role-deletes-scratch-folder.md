@@ -1,4 +1,4 @@
-# A forked role deleted its launcher's temporary folder (mended before any release)
+# A forked role deleted its launcher's temporary folder (fixed before any release)
 
 **How it showed.** `samestep fork` replayed its steps, and then exited 2 with "holds no run". Every command that reruns steps in a scratch folder was open to it.
 

@@ -1,5 +1,6 @@
 """Machines that die, fall silent and come back."""
 
+import re
 import shutil
 import subprocess
 
@@ -91,7 +92,9 @@ def test_below_its_minimum_the_job_waits(make, fault_free):
     job.status(lambda status: len(status.agents) == 3)
     job.kill(*set(job.agents) - {job.agent_of(0)})
     trap.release()
-    assert job.waits_for("more of 3 machines").committed_steps == 5
+    # If the leader hears of one kill before the other, it first makes a view of two.
+    lacks_two = re.compile("2 more of 3 machines|1 more of 2 machines").search
+    assert job.status(lambda status: lacks_two(status.waiting_for)).committed_steps == 5
     assert job.start("agent-7").result() == fault_free(job)
 
 

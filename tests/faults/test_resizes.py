@@ -19,9 +19,12 @@ def ask_for(job, machines):
     """Returns once the next commit is sure to carry the resize. A rank must be held."""
     job.resize(machines)
     idle = (name for number in range(99) if not job.alive(name := f"agent-{number}"))
-    for _ in range(machines - len(job.agents)):
+    started = len(job.passed("starting"))
+    for _ in range(added := machines - len(job.agents)):
         job.start(next(idle))
     job.status(lambda status: len(status.agents) >= machines)
+    # Or the job would go on at its old size while they start.
+    job.until(lambda: len(job.passed("starting")) >= started + added, "the new workers")
     job.reviewed()
 
 

@@ -213,7 +213,10 @@ def test_a_hook_that_a_pass_adds_is_there_after_the_only_worker_is_killed(shell,
 UNSEEN = {
     "a queue": ("import queue; box = queue.SimpleQueue()", "box.put(1); count = box.qsize()"),
     "a file": ("file = open('train.py', 'rb')", "file.read(1); count = file.tell()"),
-    "a descriptor": ("file = os.memfd_create('')", "count = os.lseek(file, 1, os.SEEK_CUR)"),
+    "a descriptor": (
+        "from samestep.system.linux import memfd_create; file = memfd_create('')",
+        "count = os.lseek(file, 1, os.SEEK_CUR)",
+    ),
 }
 OPEN = pytest.mark.xfail(strict=True, reason="unseen-data-lost-at-resume")
 

@@ -163,7 +163,7 @@ def test_a_lone_worker_has_no_self_test(shell):
 
 # The kernel keeps a file's offset, so that is data that nothing can name.
 UNNAMED = {
-    "before": "file = os.memfd_create('')\n"
+    "before": "from samestep.system.linux import memfd_create\nfile = memfd_create('')\n"
     "calls = iter(lambda: os.lseek(file, 1, os.SEEK_CUR) - 1, None)",
     "loop": "if next(calls) == 3: state['w'] += 100",
 }

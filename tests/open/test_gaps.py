@@ -23,7 +23,7 @@ STARTS = {
 }
 
 
-@pytest.mark.xfail(reason="plain-python-keeps-hash-seed", strict=False)  # Debuggers differ.
+@pytest.mark.xfail(reason="plain-python-keeps-hash-seed", raises=AssertionError)
 @pytest.mark.parametrize("how", STARTS)
 def test_plain_python_has_a_workers_hash_seed_however_it_is_started(shell, how):
     write(shell, steps=2, after="print('RANDOM', sys.flags.hash_randomization)")

@@ -31,7 +31,7 @@ def test_an_observer_gets_its_shape_with_one_call_for_each_slot(shell):
     assert run(shell, workers=2).out.count("called") == 8
 
 
-@pytest.mark.xfail(reason="ninth-evaluation-not-stored", strict=False)
+@pytest.mark.xfail(reason="ninth-evaluation-not-stored", raises=AssertionError)
 def test_a_replay_computes_none_of_nine_ranks_different_sums(shell):
     before = """
         def measure(part):

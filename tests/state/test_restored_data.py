@@ -448,6 +448,12 @@ TORCH = {
         "n in job.steps()",
         "ref = copy.deepcopy(model)",
     ),
+    "groups that an optimizer has let go of": (
+        "groups = [{'params': [model.weight]}]; sgd = state['sgd'] = torch.optim.SGD(groups, 1.0)\n"
+        "listed = sgd.param_groups",
+        "sgd.param_groups[0]['lr'] /= 2\nif n == 1: sgd.load_state_dict(sgd.state_dict())\n"
+        "see(sgd.param_groups[0]['lr'], groups[0]['lr'], listed[0] is groups[0])",
+    ),
     "a first rate": (
         "sgd = state['sgd'] = torch.optim.SGD(model.parameters(), 1.0)",
         "sgd.param_groups[0]['lr'] = base / (n + 2); see(n, base)",

@@ -26,8 +26,10 @@ class Saved(Flattener):
                 self._note_next_call(each, undo)
             self.flatten(values, "")
         # An optimizer's `state_dict` has copies of these, but a restore fills them in place.
+        self._filled: dict[int, Any] = {}
         for each in filter(is_optimizer, (part.get() for part in parts(values))):
-            self._met |= {id(x): x for x in (each.state, each.param_groups, *each.param_groups)}
+            self._filled |= {id(x): x for x in (each.state, each.param_groups, *each.param_groups)}
+        self._met |= self._filled
         self._ends: list[int] = []  # Where saved memory begins and ends, in turns.
         for low, high in sorted(map(byte_bounds, self.arrays.values())):
             if self._ends and low <= self._ends[-1]:
@@ -63,7 +65,8 @@ class Saved(Flattener):
     def in_objects(self) -> set[int]:
         """The ids of the arrays and containers that a `load_state_dict` may write into."""
         arrays = (self.sources[name] for name in self.owners)
-        return {*map(id, arrays), *(id(self.mutable[name]) for name in self.mutable_owners)}
+        mutable = (self.mutable[name] for name in self.mutable_owners)
+        return {*map(id, chain(arrays, mutable)), *self._filled}
 
     @cached_property
     def by_name(self) -> dict[str, Any]:
