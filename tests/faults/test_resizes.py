@@ -23,8 +23,8 @@ def ask_for(job, machines):
     for _ in range(added := machines - len(job.agents)):
         job.start(next(idle))
     job.status(lambda status: len(status.agents) >= machines)
-    # Or the job would go on at its old size while they start.
-    job.until(lambda: len(job.passed("starting")) >= started + added, "the new workers")
+    if job.script.parent == HERE:  # Or the job would go on at its old size while they start.
+        job.until(lambda: len(job.passed("starting")) >= started + added, "the new workers")
     job.reviewed()
 
 
