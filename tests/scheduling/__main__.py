@@ -14,8 +14,10 @@ app = typer.Typer(add_completion=False, no_args_is_help=True)
 
 @app.command()
 def renew(run: Annotated[Path, typer.Argument()] = results.LATEST):
-    """Write the table of long tests anew, from a run of all tests."""
-    seconds = {name: round(test["seconds"]) for name, test in results.read(run).items()}
+    """Write the tables of long tests and of catching seeds anew, from a run of all tests."""
+    tests = results.read(run)
+    results.write(results.SEEDS, {name: x["seed"] for name, x in tests.items() if x.get("seed")})
+    seconds = {name: round(test["seconds"]) for name, test in tests.items()}
     results.write(results.TIMES, {name: each for name, each in seconds.items() if each >= LONG_S})
 
 

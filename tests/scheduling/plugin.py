@@ -55,6 +55,7 @@ def pytest_terminal_summary(terminalreporter, config):
             if isinstance(report, pytest.TestReport | pytest.CollectReport):
                 test = tests.setdefault(report.nodeid, {"seconds": 0, "skipped": None})
                 test["seconds"] += getattr(report, "duration", 0)
+                test.update(getattr(report, "user_properties", ()))
                 if report.skipped and not hasattr(report, "wasxfail"):
                     test["skipped"] = report.longrepr[2].removeprefix("Skipped: ")
     results.write(config.rootpath / results.LATEST, tests)

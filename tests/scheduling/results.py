@@ -1,10 +1,11 @@
-"""What a run leaves in `build/`, and the table of long tests that is made from it."""
+"""What a run leaves in `build/`, and the tables that are made from it."""
 
 import json
 from pathlib import Path
 
 LATEST = Path("build/test-results.json")
 TIMES = Path(__file__).with_name("times.json")
+SEEDS = Path(__file__).with_name("seeds.json")  # Those that caught the planted bugs.
 
 
 def read(path):

@@ -9,6 +9,7 @@ import pytest
 
 from samestep.core.entries import Policy
 from samestep.core.reduce import teams
+from tests.scheduling import results
 
 from . import scale
 from .job import Job
@@ -159,13 +160,16 @@ def test_a_seed_replays_in_another_process():
         if name not in ("no confirm round", "a named checkpoint passes it by")  # See the stories.
     ],
 )
-def test_a_planted_bug_is_caught(scenario, bug):
+def test_a_planted_bug_is_caught(scenario, bug, request, record_property):
+    """The seed that last caught it goes first. A change to the messages makes that another run."""
+    last = results.read(results.SEEDS).get(request.node.nodeid, 0)
     with plant(*bug), pytest.raises(Violation, match=r"Violation: .*\nreplay: python -m "):
-        for seed in range(20_000):
+        for seed in sorted(range(20_000), key=last.__ne__):
             try:
                 run_seed(scenario, seed)
             except Violation as found:
                 if isinstance(found.__cause__, Violation):  # A mere crash does not count.
+                    record_property("seed", seed)
                     raise
 
 

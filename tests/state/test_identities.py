@@ -338,8 +338,9 @@ def random_program(seed):
     return values, update
 
 
-def test_any_graph_survives_a_restore_at_any_step():
-    for seed in range(60):
+@pytest.mark.parametrize("seeds", [range(10), pytest.param(range(10, 60), marks=pytest.mark.slow)])
+def test_any_graph_survives_a_restore_at_any_step(seeds):
+    for seed in seeds:
         check_every_restore(partial(random_program, seed), f"seed {seed},")
 
 

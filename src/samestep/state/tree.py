@@ -228,6 +228,9 @@ class Flattener:
 
     def _flatten_container(self, value: Any, name: str) -> Node:
         kind = type(value)
+        is_words = self._in_generator and kind is tuple and {*map(type, value)} == {int}
+        if is_words and max(map(int.bit_length, value)) < 64:  # Python's generator has 625.
+            return ["tuple", list(value)]
         holds_array = kind is tuple and any(map(is_array, value))
         self._note_mutable(value, name, holds_array or hasattr(kind, "clear"))
         if kind in SEQUENCES.values():

@@ -167,8 +167,9 @@ def _of_stateful(value: Any, attributes: dict[str, Any], saved: Saved) -> Parts:
         for key, item in attributes.items()
         if key not in parts.values and (has_state_dict(type(item)) or saved.has(item))
     }
-    if is_optimizer(value):
+    if (torch := imported_torch()) and is_a(value, torch.optim.Optimizer):  # Also a mere wrapper.
         parts.values = {k: x for k, x in parts.values.items() if not _OF_TORCH.fullmatch(k)}
+    if is_optimizer(value):
         parts.values |= hooks_as_parts({"": value})
         parts.passages["(groups)"] = tuple(value.param_groups)
     _hide_librarys(value, parts)
