@@ -75,7 +75,7 @@ class Job:
             agent.path.move_to(number, 0)
         self.loop.run_until_complete(asyncio.sleep(0))  # The agents review their links.
 
-    def start(self, place, spec, leaves):
+    def start(self, place, spec, leaves, spent=None):
         layout = MachineLayout(self.view, place, self.slots)
         own = {
             (leaf, leaf + 1): leaves[leaf].view(np.uint8)
@@ -90,7 +90,7 @@ class Job:
             results[place] = result, checksum
 
         attempt = self.view.number, self.step
-        self.running.append(self.agents[place].path.start(attempt, plan, own, done))
+        self.running.append(self.agents[place].path.start(attempt, plan, own, done, spent))
         return self.running[-1]
 
     def cancel(self):
@@ -580,3 +580,23 @@ def test_chunks_are_compressed_only_for_a_wire_that_is_slower_than_the_coder(
     monkeypatch.setattr(stripes, "flow_of", lambda _: flow)
     links.measure()
     assert links.compresses == compresses
+
+
+@pytest.mark.parametrize("compresses", [False, True])
+def test_contributions_are_not_read_once_they_are_spent(job, compresses):
+    leaves = list(np.random.default_rng(0).standard_normal((3, 3 << 20), np.float32))
+    right, spec, spent = expected("sum", leaves), spec_of("sum", leaves), []
+
+    def ruin(place):
+        leaves[place][:] = np.nan
+        spent.append(place)
+
+    job.enter(3, 3)
+    for place in range(3):
+        job.agents[place].path.stripes.compresses = compresses
+        job.start(place, spec, leaves, lambda place=place: ruin(place))
+        job.loop.run_until_complete(asyncio.sleep(0.05))
+        assert place == 2 or not spent  # Each owns chunks that need the last machine's leaf.
+    check(job, 3, right)
+    job.until(lambda: sorted(spent) == [0, 1, 2])
+    assert not any(running.inputs for running in job.running)

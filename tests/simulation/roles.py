@@ -191,12 +191,14 @@ class DataPath:
     def move_to(self, view, step):
         self._early = [each for each in self._early if (each[0].view, each[0].step) >= (view, step)]
 
-    def start(self, attempt, plan, own, done):
+    def start(self, attempt, plan, own, done, spent):
         agent, key = self._agent, (*attempt, plan.spec)
 
         def begin():
             if key in self._running:
                 reduction.start(own)
+                if spent and own:
+                    agent.after(0.001, lambda: key in self._running and spent())
 
         def report(*result):
             agent.after(agent.world.duration(0.01), lambda: key in self._running and done(*result))

@@ -163,6 +163,7 @@ static void finish(struct engine *engine, struct chunk *chunk, uint64_t checksum
     if (!task->cancelled) {
         for (int64_t i = 0; i < route->children; i++) send_to(chunk, children[i], true);
         if (route->parent != NOBODY) task->heard_at[route->parent] = now();
+        else note_read(engine, task);
         task->checksum += checksum;
         if (!--task->unfinished)
             tell(engine, (struct news){.kind = DONE, .task = task, .first = task->checksum});

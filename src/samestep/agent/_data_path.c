@@ -185,13 +185,13 @@ static PyObject *py_start(PyObject *module, PyObject *args) {
     struct task given = {.users = 1};
     const struct route *routes;
     PyObject *owner, *own, *senders;
-    if (!PyArg_ParseTuple(args, "O&O(KKKK)(LLLLL)(nO&O&O&O&)O!O&O&O!p", as_engine, &engine, &owner,
+    if (!PyArg_ParseTuple(args, "O&O(KKKK)(LLLLL)(nO&O&O&O&)O!O&O&O!pL", as_engine, &engine, &owner,
                           &given.view, &given.step, &given.key, &given.me,
                           &given.op, &given.partial, &given.result_type, &given.divisor, &given.stripes,
                           &given.chunk_count, as_address, &routes, as_address, &given.folds,
                           as_address, &given.inputs, as_address, &given.children,
                           &PyList_Type, &own, as_address, &given.result, as_address, &given.heard_at,
-                          &PyList_Type, &senders, &given.compresses))
+                          &PyList_Type, &senders, &given.compresses, &given.unread))
         return NULL;
     struct task *task = must(calloc(1, sizeof *task + given.chunk_count * sizeof(struct chunk)));
     *task = given;

@@ -39,6 +39,7 @@ def start(
     heard_at: NDArray[Any],
     senders: list[Sender | None],
     compresses: bool,
+    readers: int,  # When so many chunks have read the contributions, the news says so. 0 is never.
     /,
 ) -> None:
     """Starts a reduction. `names` are its view, its step, its key and this machine's place.

@@ -56,7 +56,7 @@ struct chunk {
     struct buffer *received; /* The children's payloads, or a result that came early. */
     struct buffer *compressed; /* The result as it goes to the children, if it has shrunk. */
     bool *arrived; /* By place, if the route has sources: whose payloads have come. */
-    int64_t missing;
+    int64_t missing, passed_on; /* How many payloads are to come, and how many results have left. */
     uint64_t checksum;
     bool claimed, placed;
 };
@@ -68,6 +68,7 @@ struct task {
     uint64_t view, step, key, me, checksum;
     int64_t op, partial, result_type, divisor, stripes;
     size_t unfinished, users, chunk_count;
+    int64_t unread; /* The chunks that have yet to read `own`. If it starts at 0, nobody asks. */
     int compresses;
     atomic_bool cancelled;
     const struct fold_row *folds;
@@ -112,7 +113,7 @@ struct sender {
     size_t sent;
 };
 
-enum news_kind { DONE, RELEASED, DAMAGED, LOST }; /* In the order of `News` in data_path.py. */
+enum news_kind { DONE, RELEASED, DAMAGED, LOST, SPENT }; /* In the order of `News` in data_path.py. */
 
 struct news {
     struct news *next;
@@ -195,7 +196,7 @@ static void alert_receivers(struct engine *engine) {
         if (engine->threads[i].receivers) alert(&engine->threads[i]);
 }
 
-/* The caller of these three holds the lock. */
+/* The caller of these holds the lock. */
 static void tell(struct engine *engine, struct news news) {
     struct news *copy = must(malloc(sizeof news));
     *copy = news;
@@ -205,6 +206,10 @@ static void tell(struct engine *engine, struct news news) {
 
 static void release(struct engine *engine, struct task *task) {
     if (!--task->users) tell(engine, (struct news){.kind = RELEASED, .task = task});
+}
+
+static void note_read(struct engine *engine, struct task *task) {
+    if (!--task->unread) tell(engine, (struct news){.kind = SPENT, .task = task});
 }
 
 static void give_room(struct engine *engine, size_t bytes) {

@@ -100,8 +100,14 @@ static bool take_parcel(struct engine *engine, struct sender *sender) {
             lose(engine, sender, EKEYEXPIRED);
         }
         LOCK(engine);
-        release(engine, parcel->chunk->task);
+        struct chunk *chunk = parcel->chunk;
+        struct buffer *used_up = NULL;
+        if (parcel->is_result && ++chunk->passed_on == chunk->route->children)
+            used_up = chunk->compressed, chunk->compressed = NULL;
+        if (!parcel->is_result) note_read(engine, chunk->task);
+        release(engine, chunk->task);
         UNLOCK(engine);
+        free(used_up);
         free(parcel);
     }
     return sender->payload;

@@ -40,6 +40,7 @@ class News(IntEnum):
     RELEASED = 1
     DAMAGED = 2
     LOST = 3
+    SPENT = 4
 
 
 class DataListener(Protocol):
@@ -58,11 +59,13 @@ class _Running:
         self.heard_at = np.zeros(len(plan.machines))
         self.heard_at[plan.me] = time.monotonic()
         self.result: Bytes | None = None
+        self.spent: Callable[[], None] | None = None
+        self.inputs: list[Bytes] = []
         self.held: object = None
         self._engine = engine
 
     def cancel(self) -> None:
-        self.done = None
+        self.done = self.spent = None
         _data_path.cancel(self._engine, self)
 
 
@@ -104,8 +107,10 @@ class ThreadedDataPath:
         plan: Plan,
         own: Parts,
         done: Callable[[Bytes, int], None],
+        spent: Callable[[], None] | None = None,
     ) -> _Running:
         running, size = _Running(self._engine, plan, done), plan.spec.result_bytes * plan.receives
+        running.spent = spent
         if self._pool.has(size) and not plan.spec.lasts:
             self._begin(running, attempt, plan, own, self._pool.allocate(size))
         else:  # Taking gigabytes of new memory can last longer than a heartbeat.
@@ -133,7 +138,7 @@ class ThreadedDataPath:
         sizes = tables.sent_bytes.items()
         self.stripes.expect((plan.machines[place].id, size) for place, size in sizes)
         self._has_sent |= bool(sizes)
-        running.result, running.held = result, (tables, inputs, senders)
+        running.result, running.inputs, running.held = result, inputs, (tables, senders)
         _data_path.start(
             self._engine,
             running,
@@ -145,6 +150,7 @@ class ThreadedDataPath:
             running.heard_at,
             senders,
             self.stripes.compresses,
+            sum(bool(route.subtrees) for route in plan.routes) if running.spent else 0,
         )
         while self._adders < _ADDERS:
             threading.Thread(target=self._add, args=[self._adders], daemon=True).start()
@@ -163,6 +169,10 @@ class ThreadedDataPath:
                 self.stripes.lost(first, second)
             elif kind == News.DAMAGED:
                 self._listener.damaged((first, second), peer)
+            elif kind == News.SPENT:
+                running.inputs = []
+                if running.spent is not None:
+                    running.spent()
             elif running.done is not None and running.result is not None:
                 running.done(running.result, first)
 

@@ -94,9 +94,11 @@ class DataPath(Protocol):
         plan: Plan,
         own: Parts,
         done: Callable[[Bytes, int], None],
+        spent: Callable[[], None] | None,
     ) -> RunningReduction:
         """Starts a reduction. `done` is called with its result and the result's checksum.
 
+        `spent` is called once it has let go of `own`.
         A lost chunk leads to a call of `Member.unreachable`, and a bad one to `Member.damaged`.
         """
 

@@ -2,6 +2,7 @@
 
 The sender keeps a lent array alive, and so out of its pool, until the receiver has let go of every
 view of it. Each region's descriptor is sent once, and stays mapped until the sender frees it.
+Neither end keeps a *gift*, which goes with its last view.
 """
 
 import errno
@@ -18,6 +19,7 @@ from samestep.system.linux import too_many_files
 from samestep.transport.memory import Bytes, Lease, Region, region_of
 
 Message = TypeVar("Message")
+_GIFT = -1  # In place of a ticket.
 
 
 class Envelope(msgspec.Struct, Generic[Message], array_like=True, omit_defaults=True, gc=False):
@@ -52,6 +54,9 @@ class ArrayLender:
         if region is None:
             envelope.data = data.tobytes()
             return envelope, None
+        if region.is_gift:
+            envelope.data = _GIFT, region.id, len(data)
+            return envelope, region
         ticket, region_id, freed = next(self._tickets), region.id, self._freed
         self._lent[ticket] = data
         envelope.data = ticket, region_id, len(data)
@@ -68,11 +73,13 @@ class ArrayLender:
         if not isinstance(envelope.data, tuple):
             return None if envelope.data is None else np.frombuffer(envelope.data, np.uint8)
         ticket, region_id, size = envelope.data
-        region = self._borrowed.get(region_id)
+        region = None if ticket == _GIFT else self._borrowed.get(region_id)
         if region is None:
             if not descriptors:
                 raise OSError(errno.EMFILE, too_many_files())
             region = Region(descriptors.popleft())
+            if ticket == _GIFT:
+                return region.lend(size, writable=self._writable)
             self._borrowed[region_id] = region
         lease = Lease(partial(self._returned.append, ticket))
         return region.lend(size, lease, writable=self._writable)

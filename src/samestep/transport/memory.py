@@ -118,6 +118,7 @@ class Region:
 
     def __init__(self, descriptor: int, *, private: bool = False) -> None:
         self.id = next(_ids)
+        self.is_gift = False  # See `as_gift`.
         self.size = os.fstat(descriptor).st_size
         self._descriptor = descriptor
         self._close = weakref.finalize(self, os.close, descriptor)
@@ -253,6 +254,13 @@ def _can_hold() -> bool:
     return False
 
 
+def as_gift(array: Bytes) -> Bytes:
+    """Marks memory that is sent once and never used again, so that its receiver can free it."""
+    if region := region_of(array):
+        region.is_gift = True
+    return array
+
+
 def sealed(array: Bytes) -> Bytes:
     """The contents of a lent array, which no write to that array or its views can reach."""
     window = array.base
@@ -318,7 +326,8 @@ class Pool:
 
         def give_back() -> None:
             is_ours = not exposed or self._exposed.pop(region, None) is not None
-            if is_ours and _forks.count() == forks:  # Otherwise a child may still be looking at it.
+            # After a fork, a child may still be looking at it.
+            if is_ours and not region.is_gift and _forks.count() == forks:
                 free.append((step, region))
 
         return region.lend(size, Lease(give_back))

@@ -2,6 +2,7 @@
 
 A worker whose assignment has not changed gets no new order. So when an attempt is aborted and the
 step is tried again, only the workers that were replaced or given other slots run the body again.
+So do those whose sharded gradients have been freed.
 
 With `balance`, a worker that has run out of slots *lingers*: its last claim is not answered until
 the other machines have contributed too. If one of them is covered meanwhile, the worker is still in
@@ -82,7 +83,7 @@ class Assignments:
         check = directive.check or enters
         stands_in = layout.survivor is not None
         self._lingers = directive.lingers
-        must_check = claims and fresh and check
+        must_check, resumes = claims and fresh and check, fresh
         due: list[tuple[Worker, Assignment]] = []
         kept: list[tuple[Worker, Assignment]] = []
         for worker in workers:
@@ -103,7 +104,8 @@ class Assignments:
                 hashes=hashes or (claims and worker is chosen and proof is not None),
             )
             unchecked = must_check and worker.run and not worker.run.checks
-            if worker.run is None or unchecked or not _serves(worker.run.assignment, assignment):
+            is_unfit = unchecked or (resumes and worker.run and worker.run.is_spent)
+            if worker.run is None or is_unfit or not _serves(worker.run.assignment, assignment):
                 fresh |= worker.run is not None
                 worker.set_run(None)
                 due.append((worker, assignment))
@@ -122,7 +124,9 @@ class Assignments:
             self._runs += 1
             slots = () if claims else layout.slots_by_local_rank[worker.local_rank]
             worker.set_run(
-                WorkerRun(self._runs, assignment, slots, checks=check, stands_in=stands_in)
+                WorkerRun(
+                    self._runs, assignment, slots, checks=check, stands_in=stands_in, keeps_all=once
+                )
             )
             is_new = thorough or not worker.trusted
             # At a new step, the leader asks for a check if it may ask for a checkpoint next.

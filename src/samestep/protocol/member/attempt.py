@@ -65,7 +65,7 @@ class Attempt:
         self.step = step
         self.vote: Vote | None = None
         self.for_followers: list[Item] = []  # With `balance`, the results that reach every rank.
-        self.exchange = Exchange(port, plans, step, self._reduced)
+        self.exchange = Exchange(port, plans, step, self._reduced, local_workers.spend)
         self.packs = Packs(port.network, layout, step, self.exchange, self._pack_reduced, backlog)
         self.shards = ShardedStep(
             port, local_workers, pieces, layout, self.exchange, backlog, self._reduced
@@ -94,7 +94,7 @@ class Attempt:
             specs = (old.spec for old in self._earlier.values())
             self._pending.update(spec for spec in specs if spec.reaches(self.layout.own_slots))
         runs = [worker.run for worker in self._local_workers.all if worker.run is not None]
-        kept = [each for run in runs for each in run.contributions]
+        kept = [each for run in runs for each in run.kept()]
         self._pending.update(*(specs_of(contribution) for contribution, _ in kept))
         self._backlog.add(partial(self._contribute, *each) for each in kept)
         self.try_vote()

@@ -23,7 +23,10 @@ TIMED_BYTES = 256 << 10  # If a step's slices are smaller, their time is latency
 
 
 class Exchange:
-    """`on_result(spec, data, checksum)` is called once for each reduction that completes."""
+    """`on_result(spec, data, checksum)` is called once for each reduction that completes.
+
+    `on_spent(spec)` is called when a piece's large reduction has let go of its contributions.
+    """
 
     def __init__(
         self,
@@ -31,10 +34,12 @@ class Exchange:
         plans: Plans,
         step: int,
         on_result: Callable[[Spec, Bytes, int], None],
+        on_spent: Callable[[Spec], None],
     ) -> None:
         self._port, self._plans, self._layout = port, plans, plans.layout
         self._attempt = plans.layout.view.number, step
         self._on_result: Callable[[Spec, Bytes, int], None] | None = on_result
+        self._on_spent = on_spent
         self._own: defaultdict[Spec, dict[Span, Bytes]] = defaultdict(dict)
         self._own_leaves: Counter[Spec] = Counter()
         self._small: dict[Spec, Reduction] = {}
@@ -109,7 +114,8 @@ class Exchange:
             for machine in plan.to_tell:
                 self._port.network.to_peer(machine, Started(*self._attempt, plan.spec))
             done = partial(self._done, plan.spec)
-            self._note(plan, self._port.data.start(self._attempt, plan, own, done))
+            spent = None if plan.spec.piece is None else partial(self._spent, plan.spec)
+            self._note(plan, self._port.data.start(self._attempt, plan, own, done, spent))
         else:
             small = self._small_one(plan)
             self._note(plan, small)
@@ -126,6 +132,10 @@ class Exchange:
             done = partial(self._done, plan.spec)
             self._small[plan.spec] = Reduction(self._port, self._attempt, plan, done)
         return self._small[plan.spec]
+
+    def _spent(self, spec: Spec) -> None:
+        del self._own[spec]
+        self._on_spent(spec)
 
     def _done(self, spec: Spec, result: Bytes, checksum: int) -> None:
         if self._small.pop(spec, None):

@@ -11,6 +11,7 @@ from samestep.core.entries import LateMetrics, Start, StateSource, View
 from samestep.core.errors import Exit, with_traceback
 from samestep.core.messages.agents import Vote
 from samestep.core.messages.workers import Crashing, Done
+from samestep.core.reduce.spec import Spec
 from samestep.core.reduce.tree import Spans, joined
 from samestep.protocol.agreement import require_same
 from samestep.protocol.halt import MustHalt
@@ -83,6 +84,11 @@ class LocalWorkers:
         if worker.run is None or worker.run.assignment.shared is None:
             return worker.run.slots if worker.run else ()
         return joined((*worker.run.slots, *self.dealer.share(worker.local_rank)))
+
+    def spend(self, spec: Spec) -> None:
+        for worker in self.all:
+            if worker.run is not None:
+                worker.run.spend(spec)
 
     def arrange(self, view: View, ranks: range, step: int, *, continuous: bool) -> None:
         """Gives each rank a process that has the state of `step`, or can be admitted with it.

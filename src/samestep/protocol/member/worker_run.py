@@ -1,10 +1,12 @@
 """One run of the program's body on one worker, as the agent sees it.
 
 A run can outlive the attempt in which it began. The agent keeps what the run contributed, so that
-another attempt at the same step can use it without running the body again.
+another attempt at the same step can use it without running the body again. But a sharded
+gradient is as large as the model, so it is freed as it leaves, and the run is then *spent*.
 """
 
 from collections.abc import Collection
+from copy import deepcopy
 from dataclasses import dataclass, field
 from math import inf
 
@@ -28,7 +30,9 @@ class WorkerRun:
     checks: bool = False  # Whether it was told to digest the state.
     claiming: bool = False  # Whether it will ask for more slots.
     lingering: bool = False  # It has asked, and gets its answer when `waiting` is delivered.
-    contributions: list[tuple[Contribution, Bytes]] = field(default_factory=list)
+    contributions: list[tuple[Contribution, Bytes | None]] = field(default_factory=list)
+    keeps_all: bool = False  # Whether the body may not run again.
+    is_spent: bool = False
     delivered: set[Name] = field(default_factory=set)  # The results that it has been sent.
     waiting: Name | None = None  # The result that it is waiting for.
     threaded: bool = False  # See `Waiting`.
@@ -36,6 +40,8 @@ class WorkerRun:
     done: Done | None = None
     witnesses: bool = False
     parcel_from: int | None = None  # For a follower, the agent whose results it has been sent.
+    _by_piece: dict[Spec, list[int]] = field(default_factory=dict)  # Places in `contributions`.
+    _freed: Work = field(default_factory=Work)  # For a witness, of the contributions that are gone.
 
     @property
     def computes(self) -> bool:
@@ -47,7 +53,9 @@ class WorkerRun:
         if message.run != self.number:
             return False
         match message:
-            case Contribution():
+            case Contribution(spec=spec):
+                if spec.piece is not None and not self.keeps_all:
+                    self._by_piece.setdefault(spec, []).append(len(self.contributions))
                 self.contributions.append((message, data))
             case Done():
                 self.done, self.waiting = message, None
@@ -59,12 +67,26 @@ class WorkerRun:
                 self.waiting, self.threaded = message.name, message.threaded
         return True
 
+    def kept(self) -> list[tuple[Contribution, Bytes]]:
+        return [(each, data) for each, data in self.contributions if data is not None]
+
+    def spend(self, spec: Spec) -> None:
+        """Frees its contributions to a piece."""
+        for place in self._by_piece.pop(spec, ()):
+            each, data = self.contributions[place]
+            self.contributions[place], self.is_spent = (each, None), True
+            assert data is not None
+            if self.witnesses:
+                self._freed.add_sent(spec, each.listing, each.span, data)
+            else:
+                self._freed.fail(self.assignment.rank)
+
     def be_witness(self) -> None:
         """Adds digests of its contributions to its findings, now or when the body has returned."""
         self.witnesses = True
         if self.done is not None:
-            work = Work()
-            for each, data in self.contributions:
+            work = deepcopy(self._freed)
+            for each, data in self.kept():
                 work.add_sent(each.spec, each.listing, each.span, data)
             self.done = replace(self.done, findings=self.done.findings.with_work(work.digests))
 

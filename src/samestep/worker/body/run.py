@@ -405,7 +405,12 @@ class BodyRun:
 
     def _sender(self, spec: Spec, listing: bytes) -> Callable[[Span, Bytes], None]:
         session, number = self._session, self._number
-        return lambda span, data: session.queue(Contribution(number, spec, span, listing), data)
+
+        def send(span: Span, data: Bytes) -> None:
+            sent = data if spec.piece is None else memory.as_gift(data)
+            session.queue(Contribution(number, spec, span, listing), sent)
+
+        return send
 
     def _give_up(self, names: Iterable[Name]) -> None:
         """Sends these keys' partial sums as they are, without waiting for the missing slots."""
