@@ -23,6 +23,7 @@ from samestep.core.entries import Machine
 from samestep.core.reduce.tree import Spans
 from samestep.protocol.member.plans import Parts, Plan
 from samestep.system.cores import CORES, confine
+from samestep.system.linux import trim_heap
 from samestep.transport.memory import Bytes, Pool
 
 # How many threads add chunks. Sixteen are enough to use up the memory's bandwidth. On a large
@@ -80,6 +81,7 @@ class ThreadedDataPath:
         self._tables: WeakKeyDictionary[Plan, tuple[Spans, Tables]] = WeakKeyDictionary()
         self._adders = self._moves = 0
         self._has_sent = False
+        self._trimmed_in: tuple[int, int] | None = None
         loop.add_reader(bell, self._read_news)
 
     def connect(self, listener: DataListener) -> None:
@@ -111,6 +113,9 @@ class ThreadedDataPath:
     ) -> _Running:
         running, size = _Running(self._engine, plan, done), plan.spec.result_bytes * plan.receives
         running.spent = spent
+        if plan.spec.lasts and attempt != self._trimmed_in:
+            self._trimmed_in = attempt  # The new weights need the room that the payloads had.
+            self._loop.run_in_executor(None, trim_heap)
         if self._pool.has(size) and not plan.spec.lasts:
             self._begin(running, attempt, plan, own, self._pool.allocate(size))
         else:  # Taking gigabytes of new memory can last longer than a heartbeat.

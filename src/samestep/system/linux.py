@@ -10,6 +10,7 @@ import os
 import resource
 import signal
 import struct
+from contextlib import suppress
 
 _SET_PARENT_DEATH_SIGNAL = 1
 _SET_CHILD_SUBREAPER = 36
@@ -90,3 +91,9 @@ def _checked(result: int) -> int:
         code = ctypes.get_errno()
         raise OSError(code, too_many_files() if code == errno.EMFILE else os.strerror(code))
     return result
+
+
+def trim_heap() -> None:
+    """Gives the kernel the freed memory that `malloc` has kept."""
+    with suppress(AttributeError):  # Only glibc keeps it, and has this function.
+        _libc.malloc_trim(0)

@@ -17,6 +17,7 @@ from torch.optim import Optimizer
 from samestep.core.errors import UsageError
 from samestep.core.shards.cut import LONGEST
 from samestep.state.state import State
+from samestep.system.linux import trim_heap
 from samestep.torch.buckets import two_gradients
 from samestep.torch.outcome import PendingUpdate
 from samestep.torch.sharded import absent, parameters
@@ -46,6 +47,7 @@ class ShardedOptimizer:
         update = PieceUpdate(optimizer, names)
         for parameter, name in names.items():
             parameters.move_to_pages(parameter, name, state)
+            trim_heap()
         self._weights = {name: parameters.weights_of(x, name) for x, name in names.items()}
         self._forms = list(map(_form, names))
         whole = list(self._weights) if update.is_whole else []

@@ -14,12 +14,12 @@ import ctypes
 import math
 import mmap
 from collections.abc import Iterator
-from contextlib import suppress
 
 import torch
 from torch import Tensor
 
 from samestep.state.state import State
+from samestep.system.linux import trim_heap
 from samestep.torch.shared import aliases
 from samestep.torch.shared.entries import WEIGHT, Entry, Form
 from samestep.worker.machine_memory import MachineMemory
@@ -172,8 +172,7 @@ class OneCopy:
     def _free_what_was_left(self) -> None:
         if self._left:
             self._left.clear()
-            with suppress(AttributeError):  # Only glibc keeps freed memory, and has this function.
-                _libc.malloc_trim(0)
+            trim_heap()
 
 
 def _length(form: Form) -> int:
