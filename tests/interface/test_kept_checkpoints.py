@@ -60,15 +60,23 @@ def test_status_lists_no_checkpoint_once_every_file_is_gone(shell):
     job.ends_with(130)
 
 
-def test_a_stop_saves_the_state_while_the_job_waits_for_a_machine(shell):
+@pytest.mark.parametrize("machines", [2, 3])
+@pytest.mark.filterwarnings("ignore:.*from step:UserWarning")
+def test_a_stop_saves_the_state_while_the_job_waits_for_a_machine(shell, machines):
+    def is_saved():
+        steps = shell.committed_steps()
+        with suppress(samestep.DataError):  # An unmatched state is given only by its number.
+            return steps == w(shell, steps if machines == 2 else None)
+
     write(shell, loop="time.sleep(0.01)", steps=10**6)
-    job = shell.start("run", "--dir", "run", "--machines", 3, "--machine-timeout", 3, "train.py")
+    options = "--machines", machines, "--machine-timeout", 3
+    job = shell.start("run", "--dir", "run", *options, "train.py")
     silent = shell.status_when(lambda now: now.committed_steps > 5).agents[0].pid
     os.kill(silent, signal.SIGSTOP)
-    shell.status_when(lambda now: "1 more of 3 machines" in now.waiting_for)
+    shell.status_when(lambda now: f"1 more of {machines} machines" in now.waiting_for)
     job.signal(signal.SIGTERM)
-    shell.until(lambda: shell.committed_steps() == w(shell, None))
+    shell.until(is_saved)
     with suppress(ProcessLookupError):
         os.kill(silent, signal.SIGKILL)
     job.ends_with(75)
-    assert (status(shell)["world_size"], status(shell)["committed_steps"]) == (3, w(shell, None))
+    assert status(shell)["world_size"] == machines and is_saved()

@@ -183,8 +183,9 @@ def test_a_pass_lost_between_the_vote_and_the_commit_is_reported_or_run(workers,
     assert (history.view.start, history.view.cut_short) == (start, lost)
 
 
-def test_a_resize_waits_for_a_worker_that_follows_alone():
-    job = job_at(10, workers=(3, 3), balance=True)
+@pytest.mark.parametrize("size", [2, 3])
+def test_a_resize_waits_for_a_worker_that_follows_alone(size):
+    job = job_at(10, workers=(size, size), balance=True)
     world, history, leader = job.world, job.referee.history, leader_of(job).leader
     leader.request_resize(1)
     assert world.run(10, lambda: len(history.view.machines) == 1)
@@ -197,7 +198,8 @@ def test_a_resize_waits_for_a_worker_that_follows_alone():
     alone.pause(3)
     leader.request_resize(2)
     assert world.run(20, lambda: len(history.view.machines) == 2)
-    assert alone.alive and not history.view.cut_short
+    # Beside a lone survivor it is only a copy, so a new worker must then replay.
+    assert alone.alive == (size > 2) and not history.view.cut_short
     assert finishes(job)
     assert {(1, each) for each in range(first, 60)} <= job.referee.passes.ended
 
