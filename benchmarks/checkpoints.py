@@ -19,6 +19,7 @@ from report import family, read_ticks
 
 NAMED_EVERY = 50  # Steps. Such a step lasts until its checkpoint counts.
 DEFAULT_INTERVAL_S = 300
+AFTER = 50  # Steps that share the disk with a periodic checkpoint.
 
 
 def show(label: str, *values: float) -> None:
@@ -91,10 +92,11 @@ def resume(job: Job, size: int, repeats: int) -> None:
         job.wait_for_steps(10)
         steps = (int(file.name.split("-")[1]) for file in job.folder.glob("shared/step-*"))
         saved.update(step for step in steps if step > first)
-    job.wait_for_steps(2)
+    job.wait_for_steps(AFTER + 1)
     stalls_s = lost_s(job, sorted(saved))
     show("A periodic one holds up its step, s", *stalls_s)
-    show("The same, % of the default interval", *(100 * x / DEFAULT_INTERVAL_S for x in stalls_s))
+    totals_s = [sum(lost_s(job, list(range(step, step + AFTER)))) for step in saved]
+    show(f"With the next {AFTER}, % of 300 s", *(100 * x / DEFAULT_INTERVAL_S for x in totals_s))
 
 
 def main() -> None:
