@@ -46,3 +46,13 @@ machine has no seat in the view, and gets one at the next commit.
 
 **No followers.** A follower holds no pieces, so each machine that fell behind and came back would move its share twice.
 A sharded job with `balance` moves slots, but waits for a late machine.
+
+**Checkpoints.** With a shared folder, each owner writes its pieces from where they lie. If the commit comes first, the update
+makes a copy of a piece that is still being written, so the step never waits for a disk. With no shared folder there were two ways:
+
+| Option | |
+| --- | --- |
+| Each holder keeps its pieces on its own disk | No step waits. But no folder has a whole checkpoint, so the leader, pruning, `verify`, `fork` and `load_state` would all have to work across folders. Not built |
+| **Each of the three writers fetches all pieces** | A folder is a checkpoint, as before. The step waits for the whole state to cross one link |
+
+The second is also what follows a failed try in shares. A writer stops holding up the vote after half a deadline without progress on its disk.

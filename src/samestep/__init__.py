@@ -13,7 +13,7 @@ if TYPE_CHECKING:
     from samestep.core.order.order import Order
     from samestep.data.manifest import Manifest
     from samestep.data.phases import Phases
-    from samestep.postmortem.load import load_state
+    from samestep.postmortem.load import load_sharded, load_state
     from samestep.worker.group import Group
     from samestep.worker.job import Job, join
     from samestep.worker.sharded.holder import Piece
@@ -35,6 +35,7 @@ __all__ = [
     "Step",
     "UsageError",
     "join",
+    "load_sharded",
     "load_state",
 ]
 _MODULES = (

@@ -118,5 +118,8 @@ with samestep.join(data, seed=5, global_batch=20, state=state, **settings) as jo
         state["norms"].append(float(np.float32(norm)))
         if step.number == options.named:
             job.checkpoint("best")
+if options.plain and not job.rank:
+    flat = {f"{name}.{key}": x for name, each in moments.items() for key, x in each.items()}
+    np.savez("moments.npz", **flat)
 model = {name: hashlib.sha1(values.tobytes()).hexdigest() for name, values in weights.items()}
 Path(f"model-{job.rank}.json").write_text(json.dumps(model | {"norms": state["norms"]}))

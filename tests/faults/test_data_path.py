@@ -14,7 +14,7 @@ import pytest
 from msgspec.structs import replace
 
 from samestep.agent import _data_path, data_path, stripes
-from samestep.core.entries import Machine, StateSource, View, digest_of
+from samestep.core.entries import Machine, Placement, StateSource, View, digest_of
 from samestep.core.messages.peers import Greeting
 from samestep.core.reduce import arithmetic, schedule, teams
 from samestep.core.reduce.spec import Spec
@@ -82,7 +82,7 @@ class Job:
             for run in spec.leaves_of(layout.own_slots)
             for leaf in range(*run)
         }
-        plans = Plans(layout)
+        plans = Plans(layout, lambda: Placement(2, (0, 1, 2), (0,)))
         plans.follow(self.routing)
         results, plan = self.results, plans.plan(spec)
 
@@ -522,7 +522,11 @@ def bytes_sent_for(job, vector):
         job.agents[place].path.stripes.compresses = True
         job.start(place, spec_of("broadcast", [vector]), [vector])
     check(job, 2, vector)
-    links = job.agents[0].path.stripes._stripes.values()
+    return bytes_sent(job, 0)
+
+
+def bytes_sent(job, place):
+    links = job.agents[place].path.stripes._stripes.values()
     job.until(lambda: not any(flow_of(each.socket).waiting for each in links))
     return sum(flow_of(each.socket).acknowledged_bytes for each in links)
 
@@ -544,6 +548,16 @@ def test_compression_shrinks_gradients(job, dtype, most):
     values = np.random.default_rng(0).normal(size=1 << 18)
     vector = values.astype(arithmetic.DTYPES[dtype]).astype(np.float32)
     assert bytes_sent_for(job, vector) < vector.nbytes * most
+
+
+def test_a_pieces_sum_goes_only_to_its_holders_and_zeros_go_nowhere(job):
+    leaves = [np.full(1 << 20, value, np.float32) for value in (1, -0.0, 0)]
+    job.enter(3, 3)
+    for place in range(3):
+        job.start(place, replace(spec_of("sum", leaves), piece=0), leaves)
+    check(job, 2, expected("sum", leaves))
+    assert job.results.keys() == {0, 1} and not job.running[2].result.size
+    assert bytes_sent(job, 2) < leaves[2].nbytes / 100
 
 
 def test_noise_is_sent_as_it_is(job):

@@ -2,20 +2,23 @@
 
 from pathlib import Path
 
+import numpy as np
 import pytest
 
+from samestep import load_sharded, load_state
 from samestep.core.entries import StateSource, View
 from samestep.core.errors import Exit
 
 from .cluster import Cluster
 
 slow = pytest.mark.slow
+PROGRAM = Path(__file__).with_name("sharded_program.py")
 
 
 class Sharded(Cluster):
     def __init__(self, folder, **options):
         super().__init__(folder, **{"coordinators": 1} | options)
-        self.script = Path(__file__).with_name("sharded_program.py")
+        self.script = PROGRAM
 
     def went_back_to(self):
         """The steps from which it has replayed. Call it once the job has ended."""
@@ -102,13 +105,75 @@ def test_a_piece_with_no_holder_left_is_made_again(make, unbroken, point):
     job = make(Sharded, machines=3, program={"copies": 1})
     pid = job.hold(point, 5, 1).pid
     job.kill(pid) if point == "written" else job.restart(job.parent_of(pid))
+    job.recovers_from("has no copy left")
     assert job.result() == unbroken()
     assert job.went_back_to() == [0]
 
 
+def folder_of(tmp_path, is_shared):
+    return tmp_path / "shared" if is_shared else None
+
+
+@pytest.mark.parametrize("is_shared", [False, pytest.param(True, marks=slow)])
+def test_a_lost_piece_comes_back_from_a_checkpoint(make, unbroken, tmp_path, is_shared):
+    options = {"keep_every": 3, "checkpoint_dir": folder_of(tmp_path, is_shared)}
+    job = make(Sharded, machines=4, program={"copies": 1}, **options)
+    job.restart(job.parent_of(job.hold("computing", 8, 1).pid))
+    assert job.result() == unbroken()
+    assert job.went_back_to() == [3]  # A replay must reach a compared state, and the last is 6.
+
+
 @slow
-def test_a_stopped_job_resumes_at_another_size(make, unbroken):
-    job = make(Sharded, machines=3, until=6)
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_a_stopped_job_resumes_at_another_size(make, unbroken, tmp_path, is_shared):
+    options = {"checkpoint_every": 0.01, "checkpoint_dir": folder_of(tmp_path, is_shared)}
+    job = make(Sharded, machines=2, until=6, program={"copies": 1}, **options)
     job.start().ends(Exit.STOPPED)
-    job.machines, job.options["until"], job.program["copies"] = 2, None, 1
+    job.machines, job.options["until"], job.program["copies"] = 5, None, 2
     assert job.start().result() == unbroken()
+    assert job.went_back_to() == [5]
+    assert job.ledger(View)[-1].shards.placement.copies == 2
+
+
+@slow
+def test_a_damaged_piece_is_found_and_an_older_checkpoint_serves(make, unbroken, tmp_path):
+    job = make(Sharded, machines=2, until=6, keep_every=3, checkpoint_dir=tmp_path / "shared")
+    job.start().ends(Exit.STOPPED)
+    blocks = (tmp_path / "shared").glob("**/blocks/*.5.*")
+    block = next(
+        each for each in blocks if b"wide" in each.read_bytes()[:999].partition(b"stretches")[2]
+    )
+    block.write_bytes(block.read_bytes()[:-4] + b"oops")
+    job.options["until"] = None
+    assert job.start().result() == unbroken()
+    assert job.went_back_to()[-1] == 3
+
+
+@slow
+def test_the_tools_work_on_a_sharded_run(shell):
+    def run(folder, *options, machines):
+        layout = "--coordinators", 1, "--machines", machines
+        program = PROGRAM, "--copies=2", "--named=4", *options
+        shell.run("run", "--dir", folder, *layout, *program, env=traps)
+        return (shell.folder / "model-0.json").read_text()
+
+    traps = {"FAULT_FOLDER": str(shell.folder)}
+    run("plain", "--plain", "--steps=5", machines=1)
+    model = run("run", machines=4)
+    loaded, plain = (
+        load_sharded(shell.folder / "run", "best"),
+        np.load(shell.folder / "moments.npz"),
+    )
+    assert {f"{name}.{key}" for name, each in loaded.items() for key in each} == set(plain)
+    for label, right in plain.items():
+        name, key = label.split(".")
+        assert np.all(loaded[name][key] == right), label
+    assert load_sharded(shell.folder / "run", names=["half"]).keys() == {"half"}
+    weights = (load_state(shell.folder / each, "best")["weights"] for each in ("run", "plain"))
+    np.testing.assert_equal(*weights)
+
+    shell.run("verify", "--dir", "run")
+    shell.run("replay", "--dir", "run", "--step", 7, env=traps)
+    for step in 5, 7:  # The second has no checkpoint.
+        shell.run("fork", "run", "--at", step, "--dir", f"fork-{step}", env=traps)
+        assert run(f"fork-{step}", machines=2) == model

@@ -129,3 +129,12 @@ def test_a_job_that_cannot_fit_says_what_it_needs(shell):
     said = " ".join(run(shell, before=small, machines=1, code=Exit.USAGE).err.split())
     assert "has 4.0 MiB of memory, and the job needs at least 4.6 MiB: 1.1 MiB for the" in said
     assert RIGHT in run(shell, before=small).out
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("options", [(), ("--recover", "origin")])
+def test_a_resume_with_another_cut_is_refused_and_loses_nothing(shell, options):
+    run(shell, "--until", 3, code=Exit.STOPPED)
+    refused = run(shell, *options, code=Exit.USAGE, before="options['whole'] = ['b']")
+    assert "the job began with one of other tensors" in refused.err
+    assert run(shell).out.count(RIGHT) == 2

@@ -201,6 +201,8 @@ STORE_BUGS = {
 
 SHARD_BUGS = {
     "a trial is written in place": (ShardedStep._deal, "Writing.NOWHERE", "Writing.IN_PLACE"),
+    "a piece changes while it is saved": (ShardedStep.commit, "if held.readers", "if False"),
+    "a replay updates pieces again": (Pieces.move_to, "step, {}, {}", "step, self.held, {}"),
     "a torn piece is kept": (Pieces.write, "self.held.pop(", "self.held.get("),
 }
 

@@ -7,10 +7,13 @@ from functools import cache
 from unittest.mock import patch
 
 import numpy as np
+from msgspec.structs import replace
 
 from samestep.core.blocks import block_of
-from samestep.core.entries import Commit, Sharding, StateSource, View
+from samestep.core.entries import Checkpoint, Commit, Sharding, StateSource, View
+from samestep.core.errors import DataError
 from samestep.core.messages.agents import Action
+from samestep.core.messages.saving import Saved
 from samestep.core.messages.shards import (
     Build,
     Declared,
@@ -27,13 +30,15 @@ from samestep.core.shards.specs import GROUP, NORM, NORM_CALL, UPDATE_CALL, Spec
 from samestep.protocol.member.shards import moves
 
 from . import job as jobs
+from . import roles
 from .referee import Referee
 from .roles import Agent
+from .stores import STORE, BlockDisk, StoreFaults, in_blocks, opened
 from .worker import Worker
 from .world import require
 
-LENGTHS = 200, 200, 3, 640, 200
-SPECS = Specs(Sharding(1, LENGTHS, bytes([DTYPE_CODES[np.dtype("f4")]] * len(LENGTHS)), 3))
+LENGTHS, PIECE_BYTES = (200, 200, 3, 640, 200), 800
+DTYPES = bytes([DTYPE_CODES[np.dtype("f4")]] * len(LENGTHS))
 
 
 @cache
@@ -68,7 +73,7 @@ def changed(step, slots):
 
 def mixed(*arrays):
     digest = checksum(b"".join(each.tobytes() for each in arrays))
-    return np.full(100, digest, np.uint64).view(np.uint8)
+    return np.full(PIECE_BYTES // 8, digest, np.uint64).view(np.uint8)
 
 
 def weights_of(piece, state):
@@ -156,6 +161,39 @@ class ShardedWorker(Worker):
                 require(np.isclose(self._results[NORM.key][0], norm, 1e-12, 0), "a wrong norm")
 
 
+class ShardDisk(BlockDisk):
+    def put(self, step, pieces, base, then):
+        def write(job):
+            blocks.extend(STORE.put(step, [[each] for each in pieces], job=job, base=base))
+            return Saved(0, step, 0)
+
+        blocks = []
+        self._write(Saved(0, step, 0), write, lambda saved: then(tuple(blocks), saved.error))
+
+    def listing(self, step, digest, then):
+        def add_pieces(found):
+            pieces = found and self._read(step, digest, lambda reader: reader.listing.pieces)
+            then(None if pieces is None else replace(found, pieces=pieces))
+
+        super().listing(step, digest, add_pieces)
+
+    def get(self, step, digest, block, offset, into, then):
+        def read(reader):
+            reader.read_block(block, offset, into)
+            return True
+
+        if block.size != PIECE_BYTES:
+            return super().get(step, digest, block, offset, into, then)
+        self.after(self.world.duration(0.1), lambda: then(bool(self._read(step, digest, read))))
+
+    def _read(self, step, digest, read):
+        try:
+            with opened(self._files):
+                return read(STORE.open(step, digest))
+        except DataError:
+            self._hidden.add((step, digest))
+
+
 class ShardedAgent(Agent):
     def start(self, local_rank, rank, world_size):
         self.local_workers[local_rank] = ShardedWorker(self, local_rank)
@@ -201,6 +239,11 @@ class ShardedReferee(Referee):
             for piece in range(len(LENGTHS)):
                 copies = sum(piece in each for each in held)
                 require(copies >= max(least, 1), f"piece {piece} has only {copies} copies")
+        if isinstance(entry, Checkpoint) and entry.step:
+            true = (self.piece_at(entry.step, piece) for piece in range(len(LENGTHS)))
+            names = {block_of(each).digest.hex() for each in true if each is not None}
+            listed = self._job.keeper.listings[entry.digest]
+            require(names <= listed, f"checkpoint {entry.step} has a wrong piece")
         if isinstance(entry, View):
             events["pieces moved"] += bool(entry.piece_sources)
             events["pieces from a leaver"] += any(
@@ -215,13 +258,13 @@ class ShardedJob(jobs.Job):
 
     def __init__(self, world, *, copies=None, **options):
         self.copies = copies or world.random.choice([1, 2, 2, 3])
-        self.specs = Specs(Sharding(1, LENGTHS, SPECS.sharding.dtypes, self.copies))
+        self.specs = Specs(Sharding(1, LENGTHS, DTYPES, self.copies))
         super().__init__(world, **options | {"stateless": False})
 
 
-class ShardFaults(jobs.JobFaults):
+class ShardFaults(StoreFaults):
     TRIGGERS = (
-        *("Build", "Update", "PieceDone", "NewWeights", "PieceRequest", "PiecePart"),
+        *("Build", "Update", "PieceDone", "NewWeights", "ListRequest", "BlockList"),
         *("Vote", "Directive", "Committed", "Stored"),
     )
 
@@ -231,6 +274,13 @@ class ShardFaults(jobs.JobFaults):
         self.triggers = {name: chance / 3 for name, chance in self.triggers.items()}
 
 
+def with_pieces(*, is_shared):
+    stack = in_blocks(is_shared=is_shared)
+    stack.enter_context(patch.object(roles, "Disk", ShardDisk))
+    stack.enter_context(patch.object(moves, "AT_ONCE", 2))
+    return stack
+
+
 def simulate(world):
-    with patch.object(moves, "PART_BYTES", world.random.choice([256, 65536])):
+    with with_pieces(is_shared=world.random.random() < 0.5):
         jobs.simulate(world, faults=ShardFaults, job_class=ShardedJob)

@@ -8,14 +8,22 @@ from samestep.protocol.member.shards.pieces import Pieces
 from samestep.protocol.member.shards.step import ShardedStep
 
 from .planted import plant
-from .shards import LENGTHS, ShardedJob
+from .shards import LENGTHS, ShardedJob, with_pieces
 from .world import Violation, World
 
 MOMENTS = "Contribution", "Update", "PieceDone", "Vote", "NewWeights", "Committed"
 
 
-def begin(seed, machines, at=2, **options):
-    policy = Policy(machines, deadline_s=3, machine_timeout_s=1, min_machines=1)
+@pytest.fixture(autouse=True)
+def disks():
+    with with_pieces(is_shared=False):
+        yield
+
+
+def begin(seed, machines, at=2, keep_every=None, **options):
+    policy = Policy(
+        machines, deadline_s=3, machine_timeout_s=1, min_machines=1, keep_every=keep_every
+    )
     sizes = {"workers": [2] * machines, "steps": 9, "slots": 7}
     job = ShardedJob(World(seed), coordinators=1, policy=policy, **sizes, **options)
     assert job.world.run(20, lambda: job.referee.history.cursor == at)
@@ -26,7 +34,8 @@ def at_next(job, kind, strike):
     """`strike` gets the agents at both ends of the next such message."""
 
     def on_send(sender, recipient, message):
-        if type(message).__name__ == kind:
+        is_of_piece = not hasattr(message, "label") or message.label.kind == "piece"
+        if type(message).__name__ == kind and is_of_piece:
             job.world.on_send = lambda *_: None
             ends = [job.world.processes[each.partition("/")[0]] for each in (sender, recipient)]
             job.world.after(0.0001, strike, *ends)
@@ -66,7 +75,7 @@ def test_a_machine_that_loses_all_its_workers_costs_none(moment):
 def test_either_end_of_a_move_may_be_lost(end):
     job = begin(3, 6, copies=3)
     job.agents()[0].die()
-    at_next(job, "PiecePart", lambda *ends: ends[end].die())
+    at_next(job, "ListRequest", lambda *ends: ends[end].die())
     assert job.world.run(20, lambda: len(job.agents()) == 4)
     assert not replays(job)
 
@@ -76,6 +85,33 @@ def test_a_job_shrinks_to_one_machine_with_no_replay():
     job.ledger.leaders()[0].leader.request_resize(1)
     assert not replays(job)
     assert job.world.events["pieces from a leaver"]
+
+
+def test_a_slow_move_after_a_break_is_not_taken_for_ranks_that_left_early():
+    job = begin(7, 4, copies=2)
+    job.habits.breaks_at = 4
+    assert job.world.run(20, lambda: job.referee.history.broke_at)
+    job.agents()[0].die()
+    for agent in job.agents():
+        agent.compute = lambda work, then, agent=agent: agent.after(1, lambda: then(work()))
+    assert not replays(job)
+
+
+def test_a_writers_hung_disk_holds_up_neither_the_job_nor_its_checkpoints():
+    job = begin(5, 5, keep_every=4, copies=1)
+    job.agents()[0].disk.hung_until = 1e9
+    assert job.world.run(120, job.ended) and job.referee.ending.code is Exit.FINISHED
+    assert job.referee.history.checkpoints.keys() == {0, 4, 8, 9}
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+@pytest.mark.parametrize("victim", [0, 3])
+def test_a_last_copy_that_is_lost_in_a_save_comes_from_the_checkpoint_before(is_shared, victim):
+    with with_pieces(is_shared=is_shared):
+        job = begin(6, 4, at=6, keep_every=3, copies=1)
+        assert job.world.run(5, lambda: job.agents()[0].member.context.gathering)
+        job.agents()[victim].die()
+        assert replays(job) and job.referee.history.recent_views[1].start == 3
 
 
 def lose_a_machine_in_a_step_with_no_update(seed):

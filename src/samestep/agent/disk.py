@@ -68,6 +68,7 @@ class BackgroundDisk:
         self._old_drafts: dict[Location, int] = {}  # Nobody is still writing these.
         self._leaving: set[tuple[int, int]] = set()
         self._queued: list[SaveOrder] = []
+        self._unput: dict[tuple[int, object], list[Bytes]] = {}  # The calls of `put` that wait.
         self._writer, self._saving_bytes = ShareWriter(), 0
         self._reads: dict[tuple[int, int], BlockReads] = {}
         self._loose: set[int] = set()
@@ -155,6 +156,30 @@ class BackgroundDisk:
             self._reads[step, digest] = BlockReads(self._shelf, (step, digest))
         self._reads[step, digest].add(BlockRead(block, offset, into, then))
 
+    def put(
+        self,
+        step: int,
+        pieces: list[Bytes],
+        base: tuple[int, int] | None,
+        then: Callable[[tuple[Block, ...], str], None],
+    ) -> None:
+        """Like `save`, it displaces what waits for another step."""
+        ticket, blocks = (step, object()), list[Block]()
+        for other in [each for each in list(self._unput) if each[0] != step]:
+            self._unput.pop(other, None)
+        self._unput[ticket] = pieces
+
+        def work() -> Saved:
+            if not (parts := [[each] for each in self._unput.pop(ticket, ())]):
+                raise DataError("a later checkpoint displaced it")
+            self._make_claims()
+            self._sweeps = True
+            blocks.extend(self._shelf.checkpoints.put(step, parts, job=self.job, base=base))
+            return Saved(0, step, 0)
+
+        self._saving_bytes = sum(len(each) for call in list(self._unput.values()) for each in call)
+        self._write(0, step, work, lambda saved: then(tuple(blocks), saved.error))
+
     def save(self, order: SaveOrder, then: Callable[[Saved], None]) -> None:
         """Drops any earlier save that has yet to begin, so states cannot pile up on a slow disk."""
         self._queued.clear()
@@ -178,7 +203,7 @@ class BackgroundDisk:
             return self._writer.save(self._shelf.checkpoints, taken, parts, job=self.job)
 
         blobs = (x for blob in (order.gathered.blobs if order.gathered else ()) for x in blob)
-        self._saving_bytes = sum(map(len, (order.state, *blobs, *order.pieces.values())))
+        self._saving_bytes = sum(map(len, (order.state, *blobs)))
         self._write(order.view, order.step, work, then)
 
     def join(self, join: Join, then: Callable[[Saved], None]) -> None:
@@ -205,7 +230,7 @@ class BackgroundDisk:
             hung.cancel()
             if saved is not None:
                 then(saved)
-                if self._sweeps and not saved.share:
+                if self._sweeps and (saved.digest or saved.error):
                     self._do(self._find_loose, lambda _: None)
 
         limit_s = write_limit_s(self._saving_bytes)

@@ -62,8 +62,6 @@ def create_fork(
     if folder.exists() and any(folder.iterdir()):
         raise UsageError(f"{folder} is not empty: give the fork a new folder")
     refuse_parents_steps(ledger, at)
-    if ledger.history.sharding and at:
-        raise UsageError("checkpoints lack the pieces of a `Sharded`, so fork this job --at 0")
     if (owed := ledger.history.matching.owed) and at > owed.start:
         raise UsageError(
             f"one worker alone stands behind the states after step {owed.start}. Fork --at "

@@ -3,7 +3,7 @@
 import os
 import sys
 import warnings
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -14,9 +14,12 @@ from samestep.core.order.steps import whole_number
 from samestep.core.reduce.combine import Bytes
 from samestep.core.reduce.spec import spell
 from samestep.protocol.history import History
+from samestep.protocol.retention import File
+from samestep.state import piece_file
 from samestep.state.state import arrays_under, decode, unversioned
 from samestep.storage.archive import Archive
 from samestep.storage.checkpoint_reader import new_bytes
+from samestep.storage.checkpoints import Checkpoints
 from samestep.storage.claims import FolderClaim
 from samestep.storage.run_files import RunFiles
 from samestep.system.paths import Location
@@ -52,6 +55,35 @@ def read_snapshot(
     run: str | os.PathLike[str], step: int | str | None, keys: Sequence[Any] | None
 ) -> Bytes:
     """With `keys`, the other keys' bytes are left unset, and take no memory."""
+    store, file = _find(run, step)
+    if keys is None:
+        return store.load(*file, new_bytes)
+    reader = store.open(*file)
+    reader.read(snapshot := new_bytes(reader.size), [range(8)])
+    reader.read(snapshot, [range(8 + int.from_bytes(snapshot[:8].tobytes(), "little"))])
+    base, bounds = snapshot.ctypes.data, map(byte_bounds, arrays_under(snapshot, keys).values())
+    reader.read(snapshot, [range(low - base, high - base) for low, high in bounds])
+    return snapshot
+
+
+def load_sharded(
+    run: str | os.PathLike[str], step: int | str | None = None, names: Collection[str] | None = None
+) -> dict[str, dict[str, Any]]:
+    """What the job's `Sharded` holds for the tensors with these names, or for all, by key.
+
+    The arguments are as in `load_state`. State with an element for each weight has the tensor's
+    shape. Any other is a list, with an array for each piece.
+    """
+    store, file = _find(run, step)
+    if not (reader := store.open(*file)).listing.pieces:
+        raise DataError(f"the checkpoint of step {file[0]} in {run} holds no sharded state")
+    found = piece_file.joined(reader.pieces(), names)
+    if unknown := [name for name in names or () if name not in found]:
+        raise UsageError(f"the sharded state in {run} has no tensor named {unknown[0]!r}")
+    return found
+
+
+def _find(run: str | os.PathLike[str], step: int | str | None) -> tuple[Checkpoints, File]:
     files = RunFiles(Path(run))
     history, store = _current_history(files, step), files.checkpoints()
     known = history.checkpoints
@@ -73,7 +105,7 @@ def read_snapshot(
         )
         if asked is None or isinstance(asked, str):
             raise UsageError(f"{doubt}. Resume the job, or ask for a step by number")
-        warnings.warn(doubt, stacklevel=3)
+        warnings.warn(doubt, stacklevel=4)
     found = [file for file in store.paths() if file[0] in known and file in known[file[0]].files]
     kept = {at for at, _ in found}
     if step not in kept:  # It is an error, so that an older model never passes for the newest.
@@ -83,14 +115,7 @@ def read_snapshot(
         )
     *firsts, last = (file for file in known[step].files if file in found)
     file = next((each for each in firsts if store.sound_copy(*each)), last)
-    if keys is None:
-        return store.load(*file, new_bytes)
-    reader = store.open(*file)
-    reader.read(snapshot := new_bytes(reader.size), [range(8)])
-    reader.read(snapshot, [range(8 + int.from_bytes(snapshot[:8].tobytes(), "little"))])
-    base, bounds = snapshot.ctypes.data, map(byte_bounds, arrays_under(snapshot, keys).values())
-    reader.read(snapshot, [range(low - base, high - base) for low, high in bounds])
-    return snapshot
+    return store, file
 
 
 def _current_history(files: RunFiles, step: int | str | None) -> History:

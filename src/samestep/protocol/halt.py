@@ -22,3 +22,8 @@ def left_early(step: int, ranks: Collection[int]) -> MustHalt:
         f"before step {step}: {who} left the loop, while the others went on. "
         "To end a job early, all ranks must leave at the same step.",
     )
+
+
+def other_cut(*, had_one: bool) -> MustHalt:
+    had = "one of other tensors, or with others `whole`" if had_one else "none"
+    return MustHalt(Exit.USAGE, f"the program has a `Sharded`, but the job began with {had}")

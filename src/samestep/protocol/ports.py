@@ -141,7 +141,7 @@ class SaveOrder(NamedTuple):
     gathered: Gathered | None = Gathered()  # None unless this machine is one of the writers.
     share: tuple[int, int] = ALL
     base: tuple[int, int] | None = None  # See `SavePlan`.
-    pieces: Mapping[int, Bytes] = {}  # By number, those of a sharded state that it is to write.
+    pieces: Mapping[int, Block] = {}  # By number, those of a sharded state that it has `put`.
     piece_count: int = 0
 
 
@@ -194,6 +194,15 @@ class Disk(Protocol):
 
         A read that has failed never writes to `into` later.
         """
+
+    def put(
+        self,
+        step: int,
+        pieces: list[Bytes],
+        base: tuple[int, int] | None,
+        then: Callable[[tuple[Block, ...], str], None],
+    ) -> None:
+        """Stores blocks for a later `save`. `then` gets their names, or an error."""
 
     def save(self, order: SaveOrder, then: Callable[[Saved], None]) -> None:
         """Calls `then` once this machine's part is durable, unless it turns out to have none."""

@@ -4,7 +4,8 @@ A piece has a few *stretches*, each of one tensor. Array `key` of stretch `i` is
 """
 
 import json
-from collections.abc import Callable, Mapping, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -50,6 +51,28 @@ def read(buffer: NDArray[np.uint8]) -> list[Stretch]:
         index, _, key = name.partition(".")
         stretches[int(index)].arrays[key] = array
     return stretches
+
+
+def joined(
+    pieces: Iterable[NDArray[np.uint8]], names: Collection[str] | None
+) -> dict[str, dict[str, Any]]:
+    """The state of these tensors, or of all, by tensor and key."""
+    stretches = defaultdict[str, list[Stretch]](list)
+    for stretch in (each for piece in pieces for each in read(piece)):
+        if names is None or stretch.name in names:
+            stretches[stretch.name].append(stretch)
+    return {name: _of_tensor(stretches.pop(name)) for name in list(stretches)}
+
+
+def _of_tensor(stretches: list[Stretch]) -> dict[str, Any]:
+    stretches.sort(key=lambda each: each.start)
+    shape, state = tuple(stretches[0].shape), dict[str, Any]()
+    flat = [(each.stop - each.start,) for each in stretches]
+    for key in dict.fromkeys(key for each in stretches for key in each.arrays):
+        arrays = [each.arrays[key] for each in stretches if key in each.arrays]
+        is_elementwise = [array.shape for array in arrays] in (flat, [shape])
+        state[key] = np.concatenate(arrays, axis=None).reshape(shape) if is_elementwise else arrays
+    return state
 
 
 def _is_storable(item: tuple[Any, Any]) -> bool:

@@ -151,6 +151,11 @@ class CheckpointReader:
         """The whole file, a block at a time."""
         return (self._fetched(*each) for each in _placed(self.listing.whole))
 
+    def pieces(self) -> Iterator[Bytes]:
+        """Those of the sharded state, one at a time."""
+        placed = list(_placed(self.listing.blocks))[len(self.listing.whole) :]
+        return (self._fetched(*each) for each in placed)
+
     def visit(self, take: Callable[[Block, Bytes], None] = lambda *_: None) -> None:
         """Reads and checks each distinct block, on several threads."""
         distinct = dict(_placed(self.listing.blocks)).items()

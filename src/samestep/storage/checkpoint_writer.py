@@ -19,17 +19,17 @@ class ShareWriter:
         self._waiting, request = None, (order.view, order.step)
         if cut.whole and not order.piece_count:
             return Saved(*request, store.save(order.step, *cut.whole, job=job))
-        parts = [[each] for each in (*cut.tensors, *order.pieces.values())]
+        parts = [[each] for each in cut.tensors]
         blocks, count = store.put(order.step, parts, job=job, base=order.base), len(cut.tensors)
-        pieces = dict(zip(order.pieces, blocks[count:], strict=True))
+        pieces = dict(order.pieces)
         if order.gathered is not None:
             rest = order._replace(state=order.state[:0].copy(), gathered=None, pieces={})
             head = [[part.copy() for part in each] for each in cut.head]  # This frees the share.
             self._waiting = rest, cut._replace(whole=[], head=head, tensors=[])
             if count == cut.total and len(pieces) == order.piece_count:
                 in_order = tuple(pieces[number] for number in range(len(pieces)))
-                return self.join(store, Join(*request, blocks[:count], in_order), job=job)
-        share = Share(cut.layout, cut.first, cut.total, blocks[:count], pieces, order.piece_count)
+                return self.join(store, Join(*request, blocks, in_order), job=job)
+        share = Share(cut.layout, cut.first, cut.total, blocks, pieces, order.piece_count)
         return Saved(*request, 0, share=share)
 
     def forget(self, steps: Container[int]) -> None:

@@ -5,7 +5,6 @@ from samestep.core.messages.agents import Directive, Packed, Vote
 from samestep.core.messages.blocks import OfBlocks
 from samestep.core.messages.following import OfFollowing
 from samestep.core.messages.gathering import BlobOffer
-from samestep.core.messages.shards import OfMoves
 from samestep.core.reduce.spec import Spec
 
 
@@ -41,6 +40,6 @@ class Started(Record, frozen=True, tag=True):
     spec: Spec
 
 
-OfAttempt = Chunk | Started | Packed | Vote | BlobOffer | OfMoves
+OfAttempt = Chunk | Started | Packed | Vote | BlobOffer
 FromPeer = OfAttempt | OfFollowing | OfBlocks
 BetweenAgents = Greeting | Directive | FromPeer

@@ -1,9 +1,9 @@
-"""How pieces of sharded state get to the workers that update them, and to new holders."""
+"""How pieces of sharded state get to the workers that update them."""
 
 from enum import IntEnum
 
 from samestep.core.blocks import Block
-from samestep.core.entries import Machine, Record, Sharding
+from samestep.core.entries import Record, Sharding
 
 
 class Declared(Record, frozen=True, tag=True):
@@ -61,23 +61,5 @@ class HeldPieces(Record, frozen=True):
     updates: bool | None  # Whether the body called `update`. None if no worker here ran it.
 
 
-class PieceRequest(Record, frozen=True, tag=True):
-    view: int
-    step: int
-    sender: Machine
-    piece: int
-
-
-class PiecePart(Record, frozen=True, tag=True):
-    """Comes with some bytes of a requested piece. With no block, the sender has lost it."""
-
-    view: int
-    step: int
-    piece: int
-    block: Block | None
-    offset: int
-
-
 ToHolder = Build | PieceSum | Update | NewWeights
 FromHolder = Declared | PieceDone
-OfMoves = PieceRequest | PiecePart

@@ -10,7 +10,7 @@ from samestep.core.errors import Exit
 from samestep.core.messages.agents import Action
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.layout import among_contributors
-from samestep.protocol.leader import carried, proofs, survivor
+from samestep.protocol.leader import carried, proofs, shards, survivor
 from samestep.protocol.leader.commits import (
     make_commit,
     result_mismatch,
@@ -39,6 +39,8 @@ def close_step(
     step = directive.step
     if directive.action is Action.FINISH:
         return None  # The tally still holds the votes that closed the job.
+    if tally.pieces is not None:
+        shards.require_cut(history, tally.pieces.sharding)
     if mismatch := state_mismatch(history, term.recorded_state(step), tally):
         raise proofs.refuted(history, step, mismatch, term.member_heartbeats)
     stopping.require_proof(step)

@@ -146,8 +146,6 @@ def newest_checkpoint(
         (each for each in history.checkpoints if first <= each <= last), reverse=True
     ):
         known = history.checkpoints[step]
-        if history.sharding and step:
-            continue  # It lacks the pieces.
         keepers = [
             (f, each) for f in known.files for each in heartbeats.values() if f in each.files
         ]

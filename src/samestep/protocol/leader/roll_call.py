@@ -409,4 +409,7 @@ class RollCall:
         lost = [each.address for each in self._members.values() if self._roster.lost(each)]
         if lost and not any(address in reason for address in lost):
             reason += f"; lost {', '.join(lost[:3])}" + (" and others" if lost[3:] else "")
+        live = max((each.holds or 0 for each in self._answers), default=0)
+        if not shards.are_whole(self._history, live, self._roster.heartbeats):
+            reason += "; a piece of the sharded state has no copy left"
         return reason

@@ -4,9 +4,10 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
-from samestep.core.entries import Machine, Shards, Stock, View
+from samestep.core.entries import Machine, Sharding, Shards, Stock, View
 from samestep.core.messages.agents import Heartbeat
 from samestep.core.shards.placement import holders, place
+from samestep.protocol.halt import other_cut
 from samestep.protocol.history import History
 from samestep.protocol.layout import possible_holders
 
@@ -37,6 +38,13 @@ def placed(
     sources = (Stock(machine, tuple(sorted(has & moving))) for machine, has in stock.items())
     shards = Shards(sharding.tensors, placement, tuple(each for each in sources if each.pieces))
     return replace(view, shards=shards)
+
+
+def require_cut(history: History, sharding: Sharding) -> None:
+    """Raises `MustHalt` if a replay from step 0 would make pieces unlike the checkpoints'."""
+    job = history.sharding
+    if history.cursor and (job is None or job.tensors != sharding.tensors):
+        raise other_cut(had_one=job is not None)
 
 
 def should_move(history: History, view: View) -> bool:

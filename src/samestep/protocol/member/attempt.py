@@ -246,6 +246,7 @@ class Attempt:
             exited=tuple(worker.rank for worker in workers if worker.exited or worker.left_here),
             awaiting_state=self._is_short
             or self._is_gathering()
+            or self.shards.awaits_pieces
             or any(x.run and x.run.waiting == NORM.name for x in workers)
             or any(x.run.lingering if x.run else not x.exited for x in workers),
             held=held,

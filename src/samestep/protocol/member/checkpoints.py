@@ -4,6 +4,7 @@ A few machines are *writers*: they gather what the ranks carry, and can write th
 file. With a shared folder, many machines each copy and write a *share* of the state's blocks.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
@@ -16,6 +17,7 @@ from samestep.protocol.layout import among_contributors, checkpoint_sharers, che
 from samestep.protocol.member.context import Context
 from samestep.protocol.member.gathering import Gathering
 from samestep.protocol.member.heartbeats import Heartbeats
+from samestep.protocol.member.shards.saving import PieceSaving, share_of_pieces
 from samestep.protocol.member.state_transfer import StateTransfer
 from samestep.protocol.ports import Gathered, SaveOrder
 from samestep.protocol.retention import File
@@ -32,13 +34,15 @@ class _Request:
     is_writer: bool
     state: Bytes | None = None
     gathered: Gathered | None = None
+    pieces: PieceSaving | None = None
     is_saving: bool = False
     is_joining: bool = False
 
 
 class CheckpointWriter:
-    def __init__(self, context: Context, heartbeats: Heartbeats) -> None:
-        self._context, self._heartbeats = context, heartbeats
+    def __init__(self, context: Context, heartbeats: Heartbeats, moved: Callable[[], None]) -> None:
+        """`moved` is called when a piece has come or has been written."""
+        self._context, self._heartbeats, self._moved = context, heartbeats, moved
         self._latest = _Request(-1, 0, ALL, None, is_writer=False, is_saving=True)
         self._latest_at = context.port.now()
 
@@ -64,6 +68,10 @@ class CheckpointWriter:
         self._latest, self._latest_at = request, port.now()
         if is_writer and not step:  # Nothing is carried yet, and a fresh state is compared with it.
             request.gathered = Gathered()
+        if share and step and (placement := context.pieces.placement):
+            wanted = share_of_pieces(placement, working, share)
+            saved = partial(self._pieces_saved, request)
+            request.pieces = PieceSaving(context, wanted, self._moved, saved)
         if share and not self._ask_worker(view, request):
             transfer.give(partial(self._take_state, request))
 
@@ -72,6 +80,16 @@ class CheckpointWriter:
             self._write(request)
 
         return Gathering(port, context.swarm, me, view, following, step, take) if step else None
+
+    @property
+    def holds_vote(self) -> bool:
+        """Whether it has yet to get something that other machines keep only until the commit."""
+        gathering, pieces = self._context.gathering, self._latest.pieces
+        return bool((gathering and gathering.is_awaited) or (pieces and pieces.holds_vote))
+
+    def advance(self) -> None:
+        if self._latest.pieces is not None:
+            self._latest.pieces.advance()
 
     def given(self, message: ShareGiven, state: Bytes) -> None:
         if (message.step, message.share) == (self._latest.step, self._latest.share):
@@ -108,12 +126,23 @@ class CheckpointWriter:
             request.state = state
             self._write(request)
 
+    def _pieces_saved(self, request: _Request, error: str) -> None:
+        if error:
+            request.state, request.gathered, request.is_saving = None, None, True
+            self._written(Saved(request.view, request.step, 0, error))
+        elif request is self._latest:
+            self._write(request)
+
     def _write(self, request: _Request) -> None:
         if request.state is None or (request.is_writer and request.gathered is None):
             return
         order = SaveOrder(
             request.view, request.step, request.state, request.gathered, request.share, request.base
         )
+        if (pieces := request.pieces) is not None:
+            if not pieces.is_done:
+                return
+            order = order._replace(pieces=pieces.blocks, piece_count=pieces.total)
         request.state, request.gathered, request.is_saving = None, None, True
         self._context.port.disk.save(order, self._written)
 
@@ -124,5 +153,7 @@ class CheckpointWriter:
 
     def end_attempt(self) -> None:
         """A gathering does not outlive it, so a state that waits for one is freed."""
+        if self._latest.pieces is not None:
+            self._latest.pieces.end_attempt()
         if self._latest.is_writer and self._latest.gathered is None:
             self._latest.state, self._latest.is_saving = None, True

@@ -214,7 +214,12 @@ class Heartbeats:
 
     def _waited_s(self) -> float:
         context = self._context
-        if self._port.data.has_moved() or (context.transfer and context.transfer.loading):
+        is_reading = context.moves and context.moves.reading
+        if (
+            self._port.data.has_moved()
+            or is_reading
+            or (context.transfer and context.transfer.loading)
+        ):
             context.note_progress()
         return self._port.now() - context.progress_at
 

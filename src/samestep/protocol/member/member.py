@@ -40,12 +40,14 @@ class Member:
         self._directives = Directives(self.context, self.heartbeats, steps)
         self._workers = WorkerRouter(self.context, self.heartbeats, steps)
         self._peers, self._follower, self._supplier = steps.peers, steps.follower, steps.supplier
+        self._advance_pieces = steps.advance_pieces
 
     def tick(self) -> None:
         """Call this at least twice in each period between heartbeats."""
         self._follower.tick()
         self._supplier.tick(fetching=self._follower.fetcher.state_step)
         self._workers.tick()
+        self._advance_pieces()
         self.heartbeats.tick()
 
     def from_leader(self, message: FromLeader) -> None:

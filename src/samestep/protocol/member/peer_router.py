@@ -15,7 +15,6 @@ from samestep.core.messages.blocks import OfBlocks
 from samestep.core.messages.following import Fetch, FetchSoon, Gone, Piece, StateAt
 from samestep.core.messages.gathering import BlobOffer
 from samestep.core.messages.peers import Chunk, FromPeer, OfAttempt, Started
-from samestep.core.messages.shards import PiecePart, PieceRequest
 from samestep.core.reduce.combine import Bytes
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.member.backlog import Backlog
@@ -85,8 +84,6 @@ class PeerRouter:
                 case BlobOffer() if current and context.gathering:
                     context.gathering.receive(message)
                     self._advance()
-                case PieceRequest() | PiecePart() if current and context.moves:
-                    context.moves.receive(message, payload)
                 case _Damage() if current:
                     self._heartbeats.damaged(message.sender)
                 case _:

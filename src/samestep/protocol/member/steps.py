@@ -5,8 +5,6 @@ attempt. When the step is committed it lets the workers go on to their update. W
 follows, a `Follower` takes the attempt's place.
 """
 
-from functools import partial
-
 from samestep.core.entries import Recover, StateSource, View
 from samestep.core.messages.agents import Action, Findings
 from samestep.core.messages.workers import Committed
@@ -26,7 +24,7 @@ from samestep.protocol.member.heartbeats import Heartbeats
 from samestep.protocol.member.held_results import Outcome
 from samestep.protocol.member.peer_router import PeerRouter
 from samestep.protocol.member.plans import Plans
-from samestep.protocol.member.shards.moves import Moves
+from samestep.protocol.member.shards.moves import Moves, take_back
 from samestep.protocol.member.state_transfer import StateTransfer
 from samestep.protocol.member.worker import Worker
 
@@ -41,7 +39,7 @@ class Steps:
         self.supplier, fetcher = Supplier(context), self.follower.fetcher
         self.peers = PeerRouter(context, heartbeats, self.supplier, fetcher, self.advance)
         self._context, self._port, self._heartbeats = context, context.port, heartbeats
-        self.checkpoints = CheckpointWriter(context, heartbeats)
+        self.checkpoints = CheckpointWriter(context, heartbeats, self.advance_pieces)
         self._plans: Plans | None = None
         self._earlier: dict[Name, Outcome] = {}  # What any attempt at this step has produced.
         self._earlier_ahead: tuple[int, dict[Name, Outcome]] = 0, {}  # See `View.ahead`.
@@ -128,21 +126,20 @@ class Steps:
         if context.moves is None:
             context.moves = self._moves(context.view)
         context.moves.advance()
+        self.checkpoints.advance()
         if context.attempt is not None:
             context.attempt.try_vote()
 
     def _moves(self, view: View) -> Moves:
         def changed(trouble: str) -> None:
             context.note_progress()
-            if not trouble:
-                self.advance_pieces()
-            elif context.moves is moves:
+            if trouble:
                 self._heartbeats.abort(trouble)
+            else:
+                self.advance_pieces()
 
         context = self._context
-        damaged = partial(self.peers.damaged, view.number, context.step)
-        moves = Moves(self._port, context.pieces, context.me, view, changed, damaged)
-        return moves
+        return Moves(self._port, context.swarm, context.pieces, context.me, view, changed)
 
     def _follow(self, view: View) -> None:
         context, follower = self._context, self.follower
@@ -200,7 +197,10 @@ class Steps:
             context.gathering.close()
         if context.place is None:
             context.swarm.forget()
+        if context.moves is not None:
+            context.moves.close()
         if step != context.step:
+            take_back(context.swarm, context.pieces, context.step)
             self._earlier = {}
             if step == self._earlier_ahead[0]:
                 self._earlier, self._earlier_ahead = self._earlier_ahead[1], (0, {})
@@ -271,7 +271,7 @@ class Steps:
                 self._earlier,
                 self._heartbeats.fail,
                 Backlog(self._port, context.note_progress),
-                lambda: context.gathering is not None and context.gathering.is_awaited,
+                lambda: self.checkpoints.holds_vote,
             )
             attempt.shards.doubts = step == view.start or directive.witness is not None
         saves_soon = (

@@ -112,6 +112,11 @@ class Swarm:
         for label in list(filter(is_done, self._entries)):
             self.drop(label)
 
+    def take(self, label: Label) -> None:
+        """Drops the label, and keeps none of its blocks, so that their memory may be written to."""
+        self.drop(label)
+        self._kept.pop(Label(label.kind, 0, label.index), None)
+
     def forget(self) -> None:
         """Frees the blocks that were kept for a later want."""
         self._kept.clear()

@@ -1,20 +1,32 @@
-"""Brings a new holder its pieces, while the step computes.
+"""Brings a new holder its pieces while the step computes, from other machines or a checkpoint.
 
 They stay as they are until the commit, and there is no commit before the new holder has voted.
 """
 
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Callable
+from functools import partial
+from itertools import accumulate
 
 from samestep.core.blocks import Block, block_of
-from samestep.core.entries import Machine, View
-from samestep.core.messages.shards import OfMoves, PiecePart, PieceRequest
+from samestep.core.entries import Machine, StateSource, View
+from samestep.core.listing import Listing
+from samestep.core.messages.blocks import Label
 from samestep.core.reduce.combine import Bytes
+from samestep.protocol.member.blocks.swarm import Swarm
 from samestep.protocol.member.shards.pieces import Held, Pieces
 from samestep.protocol.ports import MemberPort
 
-PART_BYTES = 1 << 20
+TO_HOLD, TO_SAVE = "piece", "piece to save"  # The kinds of labels.
+AT_ONCE = 8  # Pieces that one machine has asked for.
 _LOST = "a machine lost a piece of the sharded state"
+
+
+def take_back(swarm: Swarm, pieces: Pieces, step: int) -> None:
+    """Call as the machine leaves the step."""
+    for piece in range(len(pieces.placement.owners) if pieces.placement else 0):
+        for kind in TO_HOLD, TO_SAVE:
+            swarm.take(Label(kind, step, piece))
 
 
 class Moves:
@@ -23,74 +35,103 @@ class Moves:
     def __init__(
         self,
         port: MemberPort,
+        swarm: Swarm,
         pieces: Pieces,
         me: Machine,
         view: View,
         changed: Callable[[str], None],
-        damaged: Callable[[int], None],
     ) -> None:
         self.asked: dict[int, Machine] = {}  # For each piece that is on its way, its source.
-        self._port, self._pieces, self._me, self._view = port, pieces, me, view
-        self._attempt, self._held = (view.number, pieces.step), pieces.held
-        self._changed, self._damaged = changed, damaged
-        self._requests: list[PieceRequest] = []
-        self._parts: defaultdict[int, dict[int, Bytes]] = defaultdict(dict)
+        self.reading: set[int] = set()
+        self._port, self._swarm, self._pieces, self._me = port, swarm, pieces, me
+        self._step, self._changed, self._is_over = pieces.step, changed, False
+        is_start = pieces.step == view.start
+        self._stock = view.shards.stock if view.shards and is_start else ()
+        self._keepers = view.donors if view.source is StateSource.CHECKPOINT and is_start else ()
+        self._file = view.start, view.state_digest or 0
+        self._has_file = bool(self._keepers) and (me in view.donors or me.id not in view.needy)
+        self._stored: list[tuple[Block, int]] | None = None  # Empty while the listing is read.
+        self._lent: set[Label] = set()  # Read only for a machine that lacks the file.
+
+    def close(self) -> None:
+        self._is_over = True
 
     def advance(self) -> None:
-        requests, self._requests = self._requests, []
-        for request in requests:
-            self._serve(request)
-        if not self._pieces.step:
-            return
-        is_start = self._pieces.step == self._view.start
-        stock = self._view.shards.stock if self._view.shards and is_start else ()
-        loads = Counter(self.asked.values())
-        for piece in (each for each in self._pieces.missing if each not in self.asked):
-            sources = [x.machine for x in stock if piece in x.pieces and x.machine != self._me]
-            if not sources:
-                self._changed(_LOST)
-                return
-            source = min(sources, key=lambda each: (each.zone != self._me.zone, loads[each]))
-            self.asked[piece] = source
-            loads[source] += 1
-            self._port.network.to_peer(source, PieceRequest(*self._attempt, self._me, piece))
+        for label in [each for each in self._lent if not self._swarm.is_in_demand(each)]:
+            self._lent.remove(label)
+            self._swarm.drop(label)
+        for label in self._swarm.asked:
+            if label.kind in (TO_HOLD, TO_SAVE) and label.step == self._step:
+                self._serve(label)
+        missing = self._pieces.missing if self._step else ()
+        for piece in [x for x in missing if x not in self.asked][: AT_ONCE - len(self.asked)]:
+            self._fetch(piece)
 
-    def receive(self, message: OfMoves, payload: Bytes) -> None:
-        if isinstance(message, PieceRequest):
-            self._serve(message)
-        elif message.block is None:
-            self._changed(_LOST)
-        elif message.piece in self.asked and message.offset not in self._parts[message.piece]:
-            parts = self._parts[message.piece]
-            parts[message.offset] = payload
-            if len(parts) * PART_BYTES >= message.block.size:
-                self._join(message.piece, message.block)
+    def _serve(self, label: Label) -> None:
+        def lend(held: Held) -> None:
+            self._swarm.offer(label, held.data)
+            self._lent.add(label)
 
-    def _serve(self, request: PieceRequest) -> None:
-        piece, to_peer = request.piece, self._port.network.to_peer
-        if held := self._held.get(piece):
-            for offset in range(0, held.block.size, PART_BYTES):
-                part = PiecePart(*self._attempt, piece, held.block, offset)
-                to_peer(request.sender, part, held.data[offset : offset + PART_BYTES])
-        elif piece in self._pieces.stock:
-            self._requests.append(request)
+        pieces, piece = self._pieces, label.index
+        if piece in pieces.held:
+            self._swarm.offer(label, pieces.held[piece].data)
+        elif piece in pieces.owners or piece in pieces.stock:
+            pass  # It is on its way here, or a worker is writing it.
+        elif self._has_file:
+            self._read(piece, lend)
         else:
-            to_peer(request.sender, PiecePart(*self._attempt, piece, None, 0))
+            self._changed(_LOST)
 
-    def _join(self, piece: int, block: Block) -> None:
-        def join() -> Bytes | None:
-            data = self._port.allocate(block.size)
-            for offset, payload in parts.items():
-                data[offset : offset + len(payload)] = payload
-            return data if block_of(data) == block else None
-
-        def joined(data: Bytes | None) -> None:
-            if data is None:
-                self._damaged(self.asked[piece].id)
-            else:
-                del self.asked[piece], self._parts[piece]
-                self._held[piece] = Held(data, block)
+    def _fetch(self, piece: int) -> None:
+        def keep(held: Held) -> None:
+            if not self._is_over:
+                self.asked.pop(piece, None)
+                self._pieces.held[piece] = held
                 self._changed("")
 
-        parts = self._parts[piece]
-        self._port.compute(join, joined)
+        def arrived(data: Bytes) -> None:
+            self._port.compute(lambda: Held(data, block_of(data)), keep)
+
+        sources = [each.machine for each in self._stock if piece in each.pieces]
+        if not sources and self._has_file:
+            self._read(piece, keep)
+        elif self._me in sources or not (sources or self._keepers):
+            self._changed(_LOST)
+        else:
+            loads, zone = Counter(self.asked.values()), self._me.zone
+            source = min(sources or self._keepers, key=lambda x: (x.zone != zone, loads[x]))
+            self.asked[piece] = source
+            self._swarm.want(Label(TO_HOLD, self._step, piece), source, arrived)
+
+    def _read(self, piece: int, then: Callable[[Held], None]) -> None:
+        """Does nothing yet if the listing is still to come."""
+
+        def allocated(data: Bytes) -> None:
+            self._port.disk.get(*self._file, block, offset, data, partial(read, data))
+
+        def read(data: Bytes, is_sound: bool) -> None:
+            if self._goes_on(is_sound=is_sound):
+                self.reading.remove(piece)
+                then(Held(data, block))
+
+        if self._stored is None:
+            self._stored = []
+            self._port.disk.listing(*self._file, self._listed)
+        elif self._stored and piece not in self.reading:
+            self.reading.add(piece)
+            block, offset = self._stored[piece]
+            self._port.compute(partial(self._port.allocate, block.size), allocated)
+
+    def _listed(self, listing: Listing | None) -> None:
+        if self._goes_on(is_sound=listing is not None) and listing is not None:
+            offsets = accumulate((block.size for block in listing.blocks), initial=0)
+            self._stored = list(zip(listing.blocks, offsets, strict=False))[len(listing.whole) :]
+            assert self._pieces.placement and len(self._stored) == len(
+                self._pieces.placement.owners
+            )
+            self._changed("")
+
+    def _goes_on(self, *, is_sound: bool) -> bool:
+        if not (is_sound or self._is_over):
+            self._changed(f"a copy of the checkpoint of step {self._step} is damaged or missing")
+        return is_sound and not self._is_over

@@ -5,7 +5,7 @@ writing does not count until the worker has answered, and is lost if it never do
 """
 
 from collections.abc import Callable
-from typing import NamedTuple
+from dataclasses import dataclass
 
 from samestep.core.blocks import Block
 from samestep.core.entries import Placement, Sharding, View
@@ -14,14 +14,16 @@ from samestep.core.messages.shards import PieceDone
 from samestep.core.reduce.combine import Bytes
 from samestep.core.shards import placement
 from samestep.core.shards.specs import Specs
-from samestep.protocol.halt import MustHalt
+from samestep.protocol.halt import MustHalt, other_cut
 from samestep.protocol.layout import possible_holders
 from samestep.protocol.member.worker import Answered, Worker
 
 
-class Held(NamedTuple):
+@dataclass(slots=True)
+class Held:
     data: Bytes
     block: Block
+    readers: int = 0  # Writes to disk that have yet to end.
 
 
 class Pieces:
@@ -92,8 +94,7 @@ class Pieces:
             machines = possible_holders(view)
             self.placement = placement.place(machines, sharding.copies, sharding.lengths)
         elif sharding and (view.shards is None or view.shards.tensors != sharding.tensors):
-            had = "one of other tensors, or with others `whole`" if view.shards else "none"
-            raise MustHalt(Exit.USAGE, f"the program has a `Sharded`, but the job began with {had}")
+            raise other_cut(had_one=view.shards is not None)
         if self.placement is not None:
             holders = enumerate(placement.holders(self.placement))
             self.owners = {piece: places[0] for piece, places in holders if place in places}

@@ -83,6 +83,11 @@ class ShardedStep:
             held.clear()
         del self._on_result
 
+    @property
+    def awaits_pieces(self) -> bool:
+        """Whether some are on their way here. Those of step 0 wait for the body instead."""
+        return self._step > 0 and not self._pieces.is_complete
+
     def accepts(self, spec: Spec) -> bool:
         """False for the pieces of another cut, and while this machine does not know its own."""
         if (specs := self._pieces.specs) is None:
@@ -172,11 +177,11 @@ class ShardedStep:
             if not workers:
                 del pieces.held[piece]
                 continue
-            worker, state = min(workers, key=loads.__getitem__), pieces.held[piece].data
+            worker, held = min(workers, key=loads.__getitem__), pieces.held[piece]
             loads[worker] += lengths[piece]
             check = partial(self._check_written, piece, self._weights[piece][1])
-            answered = pieces.write(piece, worker, check)
-            self._order(worker, Update(piece, Writing.IN_PLACE), state, answered)
+            order = Update(piece, Writing.COPY if held.readers else Writing.IN_PLACE)
+            self._order(worker, order, held.data, pieces.write(piece, worker, check))
         for piece in self._updated:
             for worker in workers:
                 data = self._weights[piece][0]

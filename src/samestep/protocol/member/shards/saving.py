@@ -1,0 +1,115 @@
+"""Makes pieces durable, as blocks of a checkpoint.
+
+Those that the machine holds are written from where they lie, and until then an update makes a copy.
+A machine that writes the whole checkpoint fetches the others, a few at a time. Their holders keep
+them only until the commit, so its vote waits for them, unless its disk holds them up.
+"""
+
+from collections import deque
+from collections.abc import Callable, Sequence
+from functools import partial
+
+from samestep.core.blocks import Block
+from samestep.core.entries import Placement, View
+from samestep.core.messages.blocks import Label
+from samestep.core.reduce.combine import Bytes
+from samestep.core.shards.placement import holders_of
+from samestep.protocol.layout import checkpoint_sharers
+from samestep.protocol.member.context import Context
+from samestep.protocol.member.shards import moves
+from samestep.protocol.member.shards.pieces import Held
+
+
+def share_of_pieces(placement: Placement, view: View, share: tuple[int, int]) -> list[int]:
+    """Each piece belongs to its owner's share, if that has one."""
+    numbers = {machine: number for number, machine in enumerate(checkpoint_sharers(view))}
+    owners = enumerate(view.machines[placement.seats[seat]] for seat in placement.owners)
+    return [piece for piece, owner in owners if numbers.get(owner, piece) % share[1] == share[0]]
+
+
+class PieceSaving:
+    """`then(error)` is called once: when `blocks` has all the `wanted` pieces, or never will."""
+
+    def __init__(
+        self,
+        context: Context,
+        wanted: Sequence[int],
+        moved: Callable[[], None],
+        then: Callable[[str], None],
+    ) -> None:
+        assert context.pieces.placement is not None
+        self.total = len(context.pieces.placement.owners)
+        self.blocks: dict[int, Block] = {}
+        self._context, self._then, self._step, self._count = (
+            context,
+            then,
+            context.step,
+            len(wanted),
+        )
+        self._own = context.pieces.owners.keys() & wanted
+        self._foreign = deque(piece for piece in wanted if piece not in self._own)
+        self._fetching = self._writing = 0
+        self._moved = moved
+        self._moved_at, self._is_over = context.port.now(), not wanted
+
+    @property
+    def is_done(self) -> bool:
+        return len(self.blocks) == self._count
+
+    @property
+    def holds_vote(self) -> bool:
+        context = self._context
+        is_stuck = context.port.now() - self._moved_at > context.policy.deadline_s / 2
+        return not self._is_over and bool(self._fetching or (self._foreign and not is_stuck))
+
+    def advance(self) -> None:
+        context, pieces = self._context, self._context.pieces
+        if self._is_over:
+            return
+        if self._own and pieces.held.keys() >= self._own:
+            own, self._own = {piece: pieces.held[piece] for piece in sorted(self._own)}, set()
+            self._put({piece: held.data for piece, held in own.items()}, list(own.values()))
+        while self._foreign and self._fetching + self._writing < moves.AT_ONCE:
+            assert pieces.placement is not None and context.view is not None
+            label = Label(moves.TO_SAVE, self._step, self._foreign.popleft())
+            holders = holders_of(pieces.placement, label.index)
+            holder = context.view.machines[holders[(context.place or 0) % len(holders)]]
+            self._fetching += 1
+            context.swarm.want(label, holder, partial(self._fetched, label))
+
+    def end_attempt(self) -> None:
+        if self._own or self._foreign or self._fetching:
+            self._end("the job went on before this machine had all the pieces")
+
+    def _fetched(self, label: Label, data: Bytes) -> None:
+        self._fetching -= 1
+        self._context.swarm.take(label)
+        self._put({label.index: data}, [])
+        self._moved()
+
+    def _put(self, pieces: dict[int, Bytes], pinned: list[Held]) -> None:
+        def written(blocks: tuple[Block, ...], error: str) -> None:
+            if error:  # The disk may only be silent, and still read the pieces.
+                self._end(error)
+                return
+            for held in pinned:
+                held.readers -= 1
+            self._writing, self._moved_at = self._writing - 1, context.port.now()
+            self.blocks.update(zip(pieces, blocks, strict=True))
+            context.note_progress()
+            self.advance()
+            if self.is_done:
+                self._end("")
+            self._moved()
+
+        context = self._context
+        for held in pinned:
+            held.readers += 1
+        self._writing, self._moved_at = self._writing + 1, context.port.now()
+        base = context.directive.plan.base if pinned else None
+        context.port.disk.put(self._step, list(pieces.values()), base, written)
+
+    def _end(self, error: str) -> None:
+        if not self._is_over:
+            self._is_over = True
+            self._context.port.soon(partial(self._then, error))  # Not halfway into a new view.
