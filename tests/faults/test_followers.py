@@ -229,7 +229,10 @@ def test_a_newcomer_proves_itself_while_the_job_goes_on(make, fault_free, victim
         job.kill(trap.pid) if victim == "newcomer" else job.restart(job.leader())
     trap.release()
     assert ends_as_without_faults(job, fault_free)
-    assert job.passed("proving") == job.passed("starting", who=1)[1:]
+    newcomers = job.passed("starting", who=1)[1:]
+    if machines == 1:  # Rank 0 was left alone, so one more worker has replayed all its passes.
+        assert job.passed("committed", who=1).count(newcomers.pop()) == 200
+    assert job.passed("proving") == newcomers
     assert restarted(job) == {1}
 
 
@@ -247,7 +250,8 @@ def test_a_worker_that_follows_alone_does_in_its_passes_what_the_others_did(make
     calm = balancing(make, machines=1, coordinators=1, program=program | {"slot_ms": 0}).start()
     assert (status.digest, model) == (calm.ends(Exit.FINISHED).digest, calm.model(2))
     assert status.named == ({"best": 121} if "name_at" in habit else {})
-    assert len(job.passed("starting")) == 3
+    assert len(job.passed("starting")) == 4  # The last replays what rank 0 ran alone.
+    assert restarted(job) == {1}
 
 
 @slow

@@ -36,8 +36,10 @@ def test_a_slow_copy_of_the_state_outlasts_every_time_out(make, fault_free):
     job.hold("between", 5, 1)
     lost = job.agent_of(1)
     job.narrow(lost, "2mbit", "30k")
-    restored = job.trap("restoring", 4, 1)  # A lone survivor's last pass is run again.
-    job.restart(lost)
+    restored = job.trap("restoring", 0, 1)  # A lone survivor's passes are run again.
+    job.kill(lost)
+    shutil.rmtree(job.folder / lost / "checkpoints")  # So that state must cross the link.
+    job.start(lost)
     job.caught(restored)
     job.widen(lost)
     restored.release()

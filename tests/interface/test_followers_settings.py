@@ -28,7 +28,8 @@ def fall_behind():
 
 def joined(*arguments, join=samestep.join, **settings):
     job = join(*arguments, **settings, balance=True)
-    if os.path.exists("died"):
+    # The survivor waits for the worker after this one, which replays the passes that it ran alone.
+    if os.path.exists("died") and not os.path.exists("behind"):
         fall_behind()
     return job
 

@@ -6,6 +6,8 @@ import time
 import psutil
 import pytest
 
+from samestep.postmortem.ledger_reader import LedgerReader
+
 pytestmark = pytest.mark.slow
 
 JOB = """
@@ -101,9 +103,13 @@ def test_a_worker_that_is_replaced_after_a_shrink(shell, chosen, workers):
     survivor = job.strike(0, machine=False)
     job.strike(0, machine=False)
     assert job.status.world_size == workers
+    assert job.run.out.count(f"started as 0 under {survivor.pid}") == 2
     lost.resume()
     job.ends_as_without_faults()
-    assert job.run.out.count(f"started as 0 under {survivor.pid}") == 2
+    # A lone worker that gets to the end before the other machine is back is restarted to replay.
+    views = LedgerReader.read(shell.folder / "run").history.recent_views
+    replays = any(each.world_size == 1 and "to match" in each.reason for each in views)
+    assert job.run.out.count(f"started as 0 under {survivor.pid}") == 2 + replays
 
 
 LATE_IMPORT_JOB = """

@@ -37,6 +37,8 @@ class Drifts:
     def passed(self, worker, task):
         """Call as the worker ends its pass for the step of this assignment."""
         self._ended_by[task.step].add(worker)
+        if self._is_single and task.world_size == 1:  # A replay, too.
+            self._single_at.add(task.step)
         is_odd = self.always == (task.rank, worker.step) and task.world_size > 1
         if is_odd or worker in self.once:
             self._world.note("drift", worker.address, task.step)

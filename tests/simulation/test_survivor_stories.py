@@ -5,7 +5,8 @@ from msgspec.structs import replace
 
 from samestep.core.entries import StateSource
 from samestep.core.errors import Exit
-from samestep.core.messages.agents import Action
+from samestep.core.messages.agents import Action, Process
+from samestep.protocol.member.heartbeats import Heartbeats
 
 from .test_checkpoint_stories import drifting, files, new_job
 from .test_pass_stories import agent_at, finishes, leader_of
@@ -395,3 +396,32 @@ def test_a_kill_in_the_first_step_after_a_shrink_to_two_workers_copies_no_change
     assert history.view.machines == (survivor.machine, other.machine)
     other.local_workers[0].crash()
     assert stops_at(job, 21)
+
+
+@PAIRS
+@CHANGES
+def test_the_job_goes_on_while_the_checkpoint_for_its_replay_hangs(monkeypatch, workers, changes):
+    job = small_state(workers)
+    survivor, history, build = in_the_pass(job, 22), job.referee.history, Heartbeats.build
+    with monkeypatch.context() as hang:
+        for home in job.homes.values():
+            hang.setattr(home, "reads_hang", True)
+        kill_others(job, survivor)
+        if changes:
+            change(job, survivor)
+        assert job.world.run(5, lambda: history.view.ahead == 23)
+        told = Process(disk_hangs=True)
+        hang.setattr(Heartbeats, "build", lambda self: replace(build(self), process=told))
+        assert job.world.run(20, lambda: history.cursor == 40) and history.matching.upto == 22
+    assert job.world.run(5, lambda: history.view.ahead >= 40) and survivor.alive
+    assert stops_at(job, 23) if changes else finishes(job)
+    assert restores(job) == [0, 0]
+
+
+def test_a_machine_that_returns_during_the_replay_at_the_end_causes_no_second_one():
+    job = small_state((1, 1), slots=4, min_machines=1)
+    survivor, history = in_the_pass(job, 22), job.referee.history
+    lose_the_other_machine(job, survivor)
+    assert job.world.run(60, lambda: history.cursor == 70 and restores(job))
+    job.start_agents()
+    assert finishes(job) and restores(job) == [0]

@@ -88,6 +88,10 @@ class BackgroundDisk:
         """Why `files` may lack a sound checkpoint."""
         return self._shelf.trouble
 
+    @property
+    def hangs(self) -> bool:
+        return self._shelf.hangs
+
     async def open(self) -> None:
         """Returns once the files are listed, or soon if their disk hangs."""
         await asyncio.wait([self._first_look], timeout=_FIRST_LOOK_S)

@@ -211,5 +211,6 @@ class Agent:
             pid=os.getpid(),
             worker_pids=self.workers.pids,
             disk_trouble=self.disk.trouble,
+            disk_hangs=self.disk.hangs,
         )
         return replace(heartbeat, process=process)

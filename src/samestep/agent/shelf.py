@@ -19,6 +19,7 @@ log = logging.getLogger(__name__)
 File = tuple[int, int]
 Value = TypeVar("Value")
 _FIRST_PAUSE_S = 5.0
+_STILL_S = 10.0
 _LOOKS = 16  # At the progress of a read, within the time that it may go without any.
 
 
@@ -35,6 +36,8 @@ class Shelf:
         self._unlisted = self._unanswered = "its checkpoint folder has not answered"
         self._withdrawn: dict[File, str] = {}
         self._failures: Counter[File] = Counter()
+        self._still: set[object] = set()  # The open reads that have not moved for `_still_s`.
+        self._still_s = min(_STILL_S, patience_s)
 
     @property
     def files(self) -> set[File]:
@@ -45,6 +48,14 @@ class Shelf:
         """Why `files` may lack a sound checkpoint."""
         listed = (why for file, why in self._withdrawn.items() if file in self._listed)
         return self._unlisted or next(listed, "")
+
+    @property
+    def hangs(self) -> bool:
+        """Whether a job that can do without a checkpoint for now should not wait for this disk.
+
+        A disk that is merely slow gets twice the time at its next read.
+        """
+        return bool(self._still)
 
     def saved(self, file: File) -> None:
         """Call from the thread that calls `look`."""
@@ -88,6 +99,10 @@ class Shelf:
             nonlocal is_late, moved, moved_at, timer
             if traffic.moved != moved:
                 moved, moved_at = traffic.moved, self._loop.time()
+                self._still.discard(read)
+            elif self._loop.time() - moved_at >= self._still_s:
+                self._still_s *= 1 if self._still else 2
+                self._still.add(read)
             if is_late := self._loop.time() - moved_at >= self._patience_s:
                 self._withdraw(file, f"reading the checkpoint of step {file[0]} hangs")
                 then(None)
@@ -96,6 +111,7 @@ class Shelf:
 
         def ended(reading: Future[Value]) -> None:
             timer.cancel()
+            self._still.discard(read)
             if is_late:
                 self._withdrawn.pop(file, None)
                 self._patience_s = max(self._patience_s, 2 * (self._loop.time() - moved_at))

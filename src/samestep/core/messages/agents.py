@@ -308,6 +308,7 @@ class Process(Record, frozen=True):
     worker_pids: tuple[int, ...] = ()
     disk_trouble: str = ""  # Why the heartbeat's `files` may lack a sound checkpoint.
     crew: int = 0  # How many agents its launchers start in all, if a launcher started it.
+    disk_hangs: bool = False  # A read of a checkpoint stands still, for now.
 
 
 class Enrolled(Record, frozen=True):

@@ -11,6 +11,7 @@ from samestep.protocol.leader import proofs
 from samestep.protocol.leader.notices import closing_words
 from samestep.protocol.leader.recovery import latest_restore, newest_checkpoint, slow_donor
 from samestep.protocol.leader.stalls import diagnose, suspects
+from samestep.protocol.leader.survivor import reason_to_put_off
 from samestep.protocol.leader.term import Term
 from samestep.protocol.tally import Tally
 
@@ -113,7 +114,7 @@ class Monitor:
                 return "a machine came with a later checkpoint"
         if step == self._view.start and (slow := slow_donor(self._view, heartbeats)):
             return f"the disk of {slow.address} is slow to read a checkpoint"
-        return ""
+        return reason_to_put_off(term, self._view) if step == self._view.start else ""
 
     def _loop_end(self, heartbeats: list[Heartbeat]) -> Break | None:
         """A `Break`, if the program has left its loop before the last step.

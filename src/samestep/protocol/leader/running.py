@@ -20,7 +20,7 @@ from samestep.protocol.leader.closing import REPLAYED, close_step
 from samestep.protocol.leader.cover import Cover
 from samestep.protocol.leader.cover_review import CoverReview
 from samestep.protocol.leader.monitor import Monitor
-from samestep.protocol.leader.recovery import reason_to_go_back
+from samestep.protocol.leader.recovery import ends_unmatched, reason_to_go_back
 from samestep.protocol.leader.roll_call import EndOfView
 from samestep.protocol.leader.stopping import Stopping
 from samestep.protocol.leader.survivor import STOP_STEPS
@@ -248,6 +248,8 @@ class Running:
     def _change_of_machines(self, step: int) -> EndOfView | None:
         """Between two steps, a new view loses no work."""
         term = self._term
+        if ends_unmatched(term.history):
+            return None  # A copy could not match the last pass, so all would be replayed again.
         if self._resizing and step == term.history.cursor:
             return EndOfView(f"resizing to {term.wanted_machines} machines", resize=True)
         if step == term.history.cursor and shards.should_move(term.history, self._view):

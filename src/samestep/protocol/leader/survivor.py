@@ -7,6 +7,7 @@ newest matched checkpoint, and share its slots until their ordinary replay has c
     has to wait for new workers anyway        at once
     goes on without them, under `balance`     when they have all caught up
     has one worker, or no checkpoint left     when that changes, or else at its end
+    finds that the checkpoint's read hangs    when that disk answers, or else at its end
     is to stop, and the replay is long        at the resume
 
     If                                        Then every worker is restarted for the replay
@@ -15,11 +16,11 @@ newest matched checkpoint, and share its slots until their ordinary replay has c
     the step function fails on further slots  at the job's end, when the last state is in the ledger
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
-from samestep.core.entries import Machine, StateCheck, StateSource
+from samestep.core.entries import Machine, StateCheck, StateSource, View
 from samestep.core.messages.agents import Heartbeat, Trust
 from samestep.protocol.leader import carried
 from samestep.protocol.leader.recovery import (
@@ -37,7 +38,7 @@ STOP_STEPS = 64  # A stop waits for no longer a replay.
 
 def with_replay(term: Term, machines: Sequence[Machine], plan: Recovery) -> Recovery | None:
     """The plan to use in place of one that would copy a live state. None if the job must wait."""
-    history, policy, near = term.history, term.roster.policy, term.roster.within_reach(machines)
+    history, policy, near = term.history, term.roster.policy, _at_hand(term, machines)
     if plan.source is not StateSource.LIVE or policy.replay_from is not None:
         return plan
     admitted_at, size = dict[int, int](), 0
@@ -57,6 +58,21 @@ def with_replay(term: Term, machines: Sequence[Machine], plan: Recovery) -> Reco
         files = {agent: replace(x, holds=None) for agent, x in term.roster.heartbeats.items()}
         return plan_recovery(history, machines, files, policy, patient=False)
     return plan
+
+
+def reason_to_put_off(term: Term, view: View) -> str:
+    """Why the job should go on from the survivor, and not wait for this view's checkpoint."""
+    donors = map(term.roster.heartbeats.get, (each.id for each in view.donors))
+    hung = [each.machine.address for each in donors if each and each.process.disk_hangs]
+    if hung and view.ahead and view.source is StateSource.CHECKPOINT:
+        return f"the disk of {hung[0]} does not answer, so the replay is put off"
+    return ""
+
+
+def _at_hand(term: Term, machines: Iterable[Machine]) -> dict[int, Heartbeat]:
+    """The heartbeats, with only the checkpoints that these machines can get now."""
+    near = term.roster.within_reach(machines).items()
+    return {agent: replace(x, files=()) if x.process.disk_hangs else x for agent, x in near}
 
 
 def _behind(heartbeat: Heartbeat, step: int) -> Heartbeat:
@@ -90,7 +106,7 @@ def _checkpoint_due(term: Term, state: StateCheck | None) -> int | None:
         return None
     if term.directive.following or term.stop_requested:
         return None
-    history, near = term.history, term.roster.within_reach(term.members.values())
+    history, near = term.history, _at_hand(term, term.members.values())
     last = latest_restore(history, term.roster.policy, term.member_heartbeats)
     found = newest_checkpoint(history, near, history.origin, last)
     return found[0].step if found else None
