@@ -231,7 +231,7 @@ def test_a_newcomer_proves_itself_while_the_job_goes_on(make, fault_free, victim
     assert ends_as_without_faults(job, fault_free)
     newcomers = job.passed("starting", who=1)[1:]
     if machines == 1:  # Rank 0 was left alone, so one more worker has replayed all its passes.
-        assert job.passed("committed", who=1).count(newcomers.pop()) == 200
+        assert job.passed("committed", who=1).count(newcomers.pop()) == 200 - STRUCK
     assert job.passed("proving") == newcomers
     assert restarted(job) == {1}
 

@@ -11,6 +11,7 @@ from samestep.core.entries import Policy
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Action
 from samestep.protocol.leader import cover
+from samestep.protocol.member.following.supplier import Supplier
 
 from . import program
 from .job import Job, shrunk
@@ -170,3 +171,16 @@ def stalls_alone(seed):
 @pytest.mark.slow
 def test_stalls_alone_restart_no_worker_and_meet_no_time_out():
     assert sum(map(stalls_alone, range(100))) > 100
+
+
+def test_a_follower_repeats_a_lost_request_though_later_results_keep_coming(monkeypatch):
+    job, serve, lost = balancing_job(0), Supplier.serve, []
+
+    def lose_the_first(self, fetch, *more):
+        serve(self, fetch, *more) if lost else lost.append(fetch)
+
+    monkeypatch.setattr(Supplier, "serve", lose_the_first)
+    job.world.run(0.15)
+    job.agents()[2].local_workers[1].pause(4)
+    assert job.world.run(60, lambda: job.referee.history.cursor == 40)
+    assert lost[0].step == 25 and not job.agents()[2].member.context.follows

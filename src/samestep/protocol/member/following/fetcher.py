@@ -97,7 +97,10 @@ class Fetcher:
         elif isinstance(message, StateAt):
             self._get_state(message)
         elif message.step in self._asked:
-            self.heard_at = self._quiet_since = self._port.now()
+            self.heard_at = self._port.now()
+            # Later steps keep coming even if the request for this one was lost.
+            if message.step == self._context.step:
+                self._quiet_since = self.heard_at
             self._inbox.receive(message, payload)
 
     def tick(self) -> None:
@@ -163,7 +166,8 @@ class Fetcher:
         return [each for each in machines if each.id in mates]
 
     def _arrived(self, parcel: Parcel) -> None:
-        self._misses = 0
+        if parcel.step == self._context.step:
+            self._misses = 0
         if parcel.step in self._asked:
             self.results.setdefault(parcel.step, parcel)
             fits = _AHEAD_BYTES // sum(len(each.data) for each in parcel.items)
