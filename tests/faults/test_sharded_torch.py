@@ -47,7 +47,7 @@ def test_clipping_differs_from_torchs_only_by_rounding(unbroken):
 
 
 @pytest.mark.parametrize(("dtype", "balance"), [("float32", None), ("bfloat16", True)])
-def test_kills_a_lost_machine_and_a_resize_change_no_bit(make, unbroken, dtype, balance):
+def test_kills_a_lost_machine_and_a_resize_change_no_bit(make, unbroken, capsys, dtype, balance):
     program = {"dtype": dtype, "clip": 1.0}
     job = make(Gpt, machines=4, program=program | {"balance": balance})
     places = ("computing", 2, 1), ("committed", 4, 2), ("computing", 6, 0), ("computing", 7, 0)
@@ -67,3 +67,8 @@ def test_kills_a_lost_machine_and_a_resize_change_no_bit(make, unbroken, dtype, 
     best = samestep.load_state(job.folder, "best")
     assert best["metrics"] == result.model["metrics"][:5]
     assert best["model"]["tokens.weight"].dtype == getattr(torch, dtype)
+    assert "load_sharded" in capsys.readouterr().err
+    [held] = samestep.load_sharded(job.folder, "best", [name := "blocks.1.mlp.1.weight"]).values()
+    assert held["exp_avg"].shape == (288, 72) and held["exp_avg"].any()
+    if dtype == "bfloat16":
+        assert torch.equal(torch.from_numpy(held["master"]).bfloat16(), best["model"][name])

@@ -48,7 +48,24 @@ def load_state(
             "them, so first set `saved._metadata = model.state_dict()._metadata`",
             file=sys.stderr,
         )
-    return decode(snapshot, keys)
+    values = decode(snapshot, keys)
+    if emptied := [key for key, value in values.items() if _lacks_entries(value)]:
+        store, file = _find(run, step)
+        if store.open(*file).listing.pieces:
+            print(
+                f"samestep: {emptied} come without the state that the job had sharded. Read that "
+                "with `samestep.load_sharded`, or leave them out of `keys`",
+                file=sys.stderr,
+            )
+    return values
+
+
+def _lacks_entries(value: Any) -> bool:
+    """Whether it is a torch optimizer's `state_dict`, with no state for some parameter."""
+    match value:
+        case {"state": {**state}, "param_groups": [{"params": _}, *_] as groups}:
+            return len(state) < sum(len(group["params"]) for group in groups)
+    return False
 
 
 def read_snapshot(

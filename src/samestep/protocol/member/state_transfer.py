@@ -61,6 +61,12 @@ class StateTransfer:
         self._is_closed = True
         self._swarm.drop(self._label)
 
+    def release(self) -> None:
+        """Frees the state, if every worker here has it. Call it once all other machines have it."""
+        if self._state is not None and all(x.step is not None for x in self._local_workers.all):
+            self._state, self._asked, self._offers = None, False, False
+            self._swarm.drop(self._label)
+
     def give(self, taker: Callable[[Bytes], None]) -> None:
         """Hands the state to `taker` now, or once `advance` has obtained it."""
         if self._state is None:

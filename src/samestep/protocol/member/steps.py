@@ -128,6 +128,8 @@ class Steps:
         context.moves.advance()
         self.checkpoints.advance()
         if context.attempt is not None:
+            if context.transfer is not None and context.attempt.shards.all_have_computed:
+                context.transfer.release()  # The new weights need its room.
             context.attempt.try_vote()
 
     def _moves(self, view: View) -> Moves:

@@ -30,10 +30,10 @@ def sharded_parameters(model: nn.Module, optimizer: Optimizer) -> Names:
 
 
 def weights_of(parameter: Tensor, name: str) -> NDArray[Any]:
-    """Its memory, as a vector."""
+    """Its memory in C order. So a transposed parameter has its axes in another order."""
     if fault := _fault(parameter):
         raise UsageError(f"shard=True cannot train the parameter {name!r}, since it {fault}")
-    return view_of(in_memory_order(parameter.detach(), parameter))
+    return view_of(parameter.detach().permute(_slowest_first(parameter)))
 
 
 def in_memory_order(tensor: Tensor, parameter: Tensor) -> Tensor:
@@ -51,7 +51,8 @@ def move_to_pages(parameter: Tensor, name: str, state: State) -> None:
 
 
 def _slowest_first(parameter: Tensor) -> list[int]:
-    return sorted(range(parameter.ndim), key=parameter.stride, reverse=True)
+    axes = list(range(parameter.ndim))
+    return axes if parameter.is_contiguous() else sorted(axes, key=parameter.stride, reverse=True)
 
 
 def _fault(parameter: Tensor) -> str | None:

@@ -88,7 +88,7 @@ class PieceUpdate:
             started.fill_(True)
         for key, value in state.items():
             kept[key].copy_(value)
-        visible.copy_(master.copy_(weights.view(-1)))
+        visible.copy_(master.copy_(weights.view(master.shape)))
 
     def _step(self, group: Group, weights: Tensor, gradient: Tensor, state: State) -> State:
         weights.grad = gradient

@@ -77,6 +77,11 @@ class ShardedStep:
         self._untried: list[int] = []
         self._tried: dict[int, int | None] = {}  # The weights' checksums, as they come.
 
+    @property
+    def all_have_computed(self) -> bool:
+        """Whether every machine is known to have run a body up to its update."""
+        return self._updated is not None and all(self._layout.slots_by_place)
+
     def close(self) -> None:
         """Answers that are still to come then change nothing."""
         for held in self._sums, self._unsquared, self._weights, self._tried:
