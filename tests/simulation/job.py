@@ -306,7 +306,7 @@ class SurvivorFaults(JobFaults):
         return survivor
 
 
-def _route_with_a_shared_folder(view, me):
+def route_with_a_shared_folder(view, me):
     return route(replace(view, shared="shared"), me)
 
 
@@ -332,7 +332,7 @@ def shrunk(random):
         (assembly, "PART_BYTES", [256, 65536]),
         (download, "WINDOW_BYTES", [1, 65536]),
         (parcels, "PIECE_BYTES", [512, 65536]),
-        (state_transfer, "route", [route, _route_with_a_shared_folder]),
+        (state_transfer, "route", [route, route_with_a_shared_folder]),
         (cover, "KEPT_BYTES", [1, 1 << 30]),
         (cover, "MOST_KEPT_STEPS", [2, 5, 10_000]),
     ]:

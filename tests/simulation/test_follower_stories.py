@@ -1,5 +1,8 @@
 """What covering a late machine costs, in simulated time, where a busy host cannot disturb it."""
 
+from collections import Counter, defaultdict
+from contextlib import contextmanager
+from functools import partial
 from itertools import pairwise
 from statistics import median
 from unittest.mock import patch
@@ -7,10 +10,14 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
+from samestep.core import blocks
 from samestep.core.entries import Policy
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Action
+from samestep.core.messages.blocks import BlockPart
+from samestep.core.messages.workers import Donate
 from samestep.protocol.leader import cover
+from samestep.protocol.member.blocks import assembly, download
 from samestep.protocol.member.following.supplier import Supplier
 
 from . import program
@@ -33,6 +40,55 @@ def balancing_job(seed, steps=60, slots=32, spares=0, balance=True):
     job.habits = program.Habits(shares_update=bool(seed % 2))
     assert job.world.run(60, lambda: job.referee.history.cursor == 25)
     return job
+
+
+@contextmanager
+def slow_blocks(job, delay_s):
+    """The state is four blocks, of which each takes this long. Yields the senders of messages."""
+    send, senders = job.world.send, defaultdict(list)
+    job.world.on_send = lambda sender, _, message: senders[type(message)].append(sender)
+
+    def send_slowly(sender, recipient, message, *extras, **more):
+        call = partial(send, sender, recipient, message, *extras, **more)
+        job.world.after(delay_s * isinstance(message, BlockPart), call)
+
+    with (
+        patch.object(job.world, "send", send_slowly),
+        patch.object(blocks, "BLOCK_BYTES", 256),
+        patch.object(assembly, "PART_BYTES", 256),
+        patch.object(download, "WINDOW_BYTES", 1),
+    ):
+        yield senders
+
+
+def test_no_step_waits_for_a_state_that_takes_eight_steps_to_arrive():
+    job = balancing_job(0)
+    world, history, most_kept = job.world, job.referee.history, 0
+    with patch.object(cover, "KEPT_BYTES", 1), slow_blocks(job, 1.2):
+        for worker in list(job.agents()[2].local_workers.values()):
+            worker.crash()
+        for step in range(26, 60):
+            assert world.run(20, lambda step=step: history.cursor == step)
+            most_kept = max(most_kept, *(len(x.member._supplier._kept) for x in job.agents()))
+    gaps = [b.time - a.time for a, b in pairwise(history.recent_commits)]
+    assert max(gaps[20:]) < 2 * median(gaps[:20])
+    assert most_kept <= cover.LEAST_KEPT_STEPS + 1
+    assert history.view.start == 25
+    assert not next(x for x in job.ledger.running() if x.leader).leader.term.directive.following
+
+
+def test_newcomers_that_come_at_different_steps_share_one_snapshot():
+    job = balancing_job(0)
+    with slow_blocks(job, 1.5) as senders:
+        for number, agent in enumerate(job.agents()[1::2]):  # These ask the same donor.
+            for worker in list(agent.local_workers.values()):
+                worker.crash()
+            job.world.run(1e-6)
+            agent.local_workers[0].pause(0.5 + 2 * number)
+        assert job.world.run(100, lambda: job.referee.history.cursor == 55)
+    assert senders[Donate] == ["a2"]
+    assert Counter(senders[BlockPart]) == {"a2": 4, "a1": 4}
+    assert job.world.run(10, job.ended) and job.referee.ending.code is Exit.FINISHED
 
 
 def workers_of(job):

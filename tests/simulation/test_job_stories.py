@@ -9,9 +9,11 @@ from samestep.core.entries import Policy, StateSource
 from samestep.core.errors import Exit
 from samestep.core.messages.following import Fetch
 from samestep.protocol import layout
+from samestep.protocol.member import state_transfer
+from samestep.protocol.member.blocks import assembly
 
 from .forks import inherit, unbroken
-from .job import Job
+from .job import Job, route_with_a_shared_folder
 from .world import World
 
 TIMEOUT_S = 1.0
@@ -137,6 +139,12 @@ def test_a_checkpoint_read_that_hangs_gives_way_to_another_copy():
     assert job.world.run(20, job.ended)
     assert job.referee.ending.code is Exit.FINISHED
     assert job.referee.history.view.reason == "the disk of a1 is slow to read a checkpoint"
+
+
+def test_a_share_whose_read_hangs_goes_to_another_reader(monkeypatch):
+    monkeypatch.setattr(state_transfer, "route", route_with_a_shared_folder)
+    monkeypatch.setattr(assembly, "PART_BYTES", 256)
+    test_a_checkpoint_read_that_hangs_gives_way_to_another_copy()
 
 
 def test_a_disputed_steps_results_do_not_prove_the_next_worker_that_forgets():
