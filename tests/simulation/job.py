@@ -333,7 +333,6 @@ def shrunk(random):
         (download, "WINDOW_BYTES", [1, 65536]),
         (parcels, "PIECE_BYTES", [512, 65536]),
         (state_transfer, "route", [route, route_with_a_shared_folder]),
-        (cover, "KEPT_BYTES", [1, 1 << 30]),
         (cover, "MOST_KEPT_STEPS", [2, 5, 10_000]),
     ]:
         stack.enter_context(patch.object(module, name, random.choice(choices)))
@@ -364,7 +363,7 @@ def simulate(
     sizes = random.choice([[1, 1, 2, 3], [1, 1, 2, 3], [2]])  # A swap needs equal sizes.
     if pair:
         sizes = [2] if machines == 1 else random.choice([[1], [1], [1, 1, 2]])
-    with shrunk(random):
+    with shrunk(random), patch.object(cover, "KEPT_BYTES", random.choice([1, 1 << 30])):
         job = job_class(
             world,
             coordinators=random.choice([1, 3, 3, 3, 5]),

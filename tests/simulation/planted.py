@@ -26,6 +26,8 @@ from samestep.protocol.leader.term import Term
 from samestep.protocol.matching import Matching
 from samestep.protocol.member.assignments import Assignments
 from samestep.protocol.member.attempt import Attempt
+from samestep.protocol.member.blocks.assembly import Assembly
+from samestep.protocol.member.blocks.download import Download
 from samestep.protocol.member.directives import Directives
 from samestep.protocol.member.following import alone
 from samestep.protocol.member.following.supplier import Supplier
@@ -105,6 +107,7 @@ JOB_BUGS = {
     "a pack's keys stay pending": (Attempt._completed, "difference_update(specs)", "discard(spec)"),
     "machines never compare their packs": (Packs.add, "ring.ahead[:1]", "()"),
     "an idle machine gets no listing": (Packs.add, "ring.idle", "()"),
+    "an old view's blocks serve any list": (Download._open, "earlier.blocks == blocks and", ""),
     "unchecked drift": (Tally._merge, "_differing(ours.state, theirs.state)", "None"),
     "a torn update is kept": (LocalWorkers.replace, "if torn else", "if False else"),
     "an unchecked proof": (Tally._merge, "_differing(ours.work, theirs.work)", "None"),
@@ -218,6 +221,7 @@ FORK_BUGS = {
 LINK_BUGS = {
     "only the last bad links count": (BadLinks.note, "earlier | self._failed_in | ", ""),
     "a spare that is cut off is a donor": (Roster.within_reach, ", files=()", ""),
+    "a block is not checked": (Assembly._write, "block_of(*parts) != block", "False"),
     "damage names no link": (Heartbeats.damaged, "self._link_failed(machine, ", "self.abort("),
     "a spare's calls bring no takeover": (Takeover.knock, "lead.lacks_machines or", ""),
     "a fixed wait for a takeover": (Takeover.knock, " - self._ring.index(lead.address) - 1", ""),

@@ -83,7 +83,7 @@ def test_newcomers_that_come_at_different_steps_share_one_snapshot():
         for number, agent in enumerate(job.agents()[1::2]):  # These ask the same donor.
             for worker in list(agent.local_workers.values()):
                 worker.crash()
-            job.world.run(1e-6)
+            job.world.run(1, lambda agent=agent: not agent.member.context.local_workers.have_state)
             agent.local_workers[0].pause(0.5 + 2 * number)
         assert job.world.run(100, lambda: job.referee.history.cursor == 55)
     assert senders[Donate] == ["a2"]
