@@ -10,6 +10,7 @@ from samestep.core.errors import Exit
 
 from .job import Job
 from .planted import ALONE_BUGS, plant
+from .roles import Disk
 from .world import Violation, World
 
 
@@ -262,3 +263,27 @@ def test_a_guarded_name_stops_no_replay_for_a_lone_survivor():
     assert job.world.run(10, lambda: history.view.ahead)
     assert history.view.start < 22 < history.view.ahead
     assert job.world.run(200, job.ended) and history.finished and history.named == {"best": 22}
+
+
+@pytest.mark.parametrize(
+    ("workers", "write_s", "least_s", "most_s"),
+    [((2,), 0, 30, 35), ((1, 1), 0, 30, 35), ((2,), 1, 50, 90), ((3,), 0, 300, 305)],
+)
+def test_a_job_that_one_fault_can_leave_alone_saves_sooner_if_that_is_cheap(
+    monkeypatch, workers, write_s, least_s, most_s
+):
+    save = Disk.save
+    monkeypatch.setattr(Disk, "save", lambda x, *order: x.after(write_s, lambda: save(x, *order)))
+    job = drifting(workers)
+    history, port = job.referee.history, leader_of(job).term.port
+    date, skipped = port.date, [0]
+    monkeypatch.setattr(port, "date", lambda: date() + skipped[0])
+
+    def saves_by(seconds):
+        """Moves the leader's clock on to so long after the newest checkpoint."""
+        newest = history.checkpoints[max(history.checkpoints)]
+        skipped[0] = newest.time + seconds - 3 - date()
+        return job.world.run(3, lambda: max(history.checkpoints) > newest.step)
+
+    assert saves_by(305)
+    assert not saves_by(least_s - 2) and saves_by(most_s) and history.cursor < 70

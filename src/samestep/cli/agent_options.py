@@ -32,7 +32,7 @@ _ANNOTATIONS: dict[str, object] = {
         float, Option(metavar="SECONDS", help="How long a machine may be silent.")
     ],
     "checkpoint_every": Annotated[
-        float, Option(metavar="SECONDS", help="The time between checkpoints.")
+        float, Option(metavar="SECONDS", help="The longest time between checkpoints.")
     ],
     "keep_checkpoints": Annotated[
         int, Option(min=2, help="Checkpoints to keep, besides the initial one.")

@@ -32,6 +32,8 @@ from samestep.protocol.retention import File
 
 _LAST_HOPE_DEADLINES = 10  # For a silent writer, once the others have failed.
 _RETRY_S = 60.0  # From one try to the next, while they fail.
+# A job that saves sooner does so at most this many times as often, and for this share of its time.
+_SOONER, _SAVING_SHARE = 10, 0.02
 
 
 class CheckpointSchedule:
@@ -46,6 +48,7 @@ class CheckpointSchedule:
         self._carried = False  # Whether that view has ended, so that its writers may be gone.
         self._recorded: set[int] = set()  # The steps that were saved under this leader.
         self._tried_at = 0.0
+        self._took_s = 0.0  # How long the last one took. That of step 0 waits for workers to start.
         self._failing_since = 0.0  # When the first of the tries began, if the latest have failed.
         # By agent and file, the length of the ledger when the agent began to list it.
         self._listed_at: dict[int, dict[File, int]] = {}
@@ -55,11 +58,14 @@ class CheckpointSchedule:
         self._setback = ""
         self._setbacks = self._unsplit = 0  # Split tries that failed in a row, and tries to pause.
 
-    def due(self, policy: Policy, date: float) -> bool:
+    def due(self, policy: Policy, date: float, *, sooner: bool = False) -> bool:
+        """`sooner` is for a job in which a single fault costs a replay. See `survivor`."""
         newest = self._history.checkpoints.get(max(self._history.checkpoints, default=0))
         last = self._tried_at or (newest.time if newest else 0.0)
         is_free = self.step is None and self._written is None
         every_s = min(policy.checkpoint_every_s, _RETRY_S if self._failing_since else inf)
+        if sooner and not self._failing_since:
+            every_s = min(every_s, max(every_s / _SOONER, self._took_s / _SAVING_SHARE))
         return is_free and abs(date - last) >= every_s
 
     def hasten(self) -> None:
@@ -212,6 +218,7 @@ class CheckpointSchedule:
             self._setbacks * bool(self._unsplit),
             max(self._unsplit - 1, 0),
         )
+        self._took_s = abs(date - self._tried_at) if step else 0.0
         old = self._history.checkpoints.get(step) or draft
         self._written = replace(
             draft,

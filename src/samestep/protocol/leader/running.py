@@ -39,7 +39,8 @@ class Running:
         self._hashes = False
         self._parting: EndOfView | None = None  # It waits until the ranks have compared states.
         # A machine that may be left alone needs a checkpoint, from which its passes can be matched.
-        self._lacks_copy = may_leave_one(view) and term.history.cursor > 0 and self._has_state
+        self._may_leave_one = may_leave_one(view)
+        self._lacks_copy = self._may_leave_one and term.history.cursor > 0 and self._has_state
         self._lacks_copy &= not all(each.files for each in term.member_heartbeats)
         self._untested = bool(view.needy) or (
             proofs.least_trust(term.member_heartbeats) <= Trust.COMPUTE_UNTESTED
@@ -163,10 +164,12 @@ class Running:
             return end
         followers, policy, date = cover.following, term.roster.policy, term.port.date()
         is_new = step == term.history.cursor and self._parting is None
-        if is_new and self._lacks_copy and not (followers or term.history.matching.owed):
+        sooner = self._may_leave_one and self._has_state
+        sooner &= not (followers or term.history.matching.owed)
+        if is_new and sooner and self._lacks_copy:
             self._lacks_copy = False
             term.checkpoint_schedule.hasten()
-        due = is_new and term.checkpoint_schedule.due(policy, date)
+        due = is_new and term.checkpoint_schedule.due(policy, date, sooner=sooner)
         if term.balances:
             size = sum(each.common_size for each in self._tally.lists.values())
             overdue = cover.has_held_up(date, due=due or self._resize_is_due)
