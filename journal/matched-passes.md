@@ -43,8 +43,8 @@ The cores were shared with test suites, so a worker's start, which is most of th
 | 200 steps | 2.57, 0.88, 1.29 s | 12.69, 11.29, 11.39 s |
 | 200 steps, under `balance` | 0.49, 0.26, 0.50 s | 12.62, 12.41, 18.67 s |
 
-So the fault now costs all the compute since the checkpoint, on one worker: 8 s of those 11 to 13. By that, a job of two at the default `--checkpoint-every` of 300 s loses about
-five minutes to a kill on average, and ten at worst. That is a real loss, and under `balance` it is a wait where there was none. Three workers pay it only if two die at once.
+So the fault now costs all the compute since the checkpoint, on one worker: 8 s of those 11 to 13. By that, a job of two that saves every 300 s loses about
+five minutes to a kill on average, and ten at worst. `catching-up.md` cuts that where checkpoints are cheap. It is a real loss, and under `balance` it is a wait where there was none. Three workers pay it only if two die at once.
 
 The median step under `balance` went from 113, 83 and 100 ms to 43, 47 and 46 ms, since the state is no longer hashed at each. Without `balance`, on one machine, no change showed.
 
@@ -75,4 +75,7 @@ replayed steps. Restarting the survivor as well would avoid that, at the price i
 | The stories of a shrink's last pass | They shrink from three machines to two. A new one covers the shrink to one |
 | `test_a_stop_saves_the_state_while_the_job_waits_for_a_machine` | It has three machines. With two the saved state is unmatched, and `load_state` gives it only by number |
 | `test_a_stop_waits_long_for_a_new_worker_of_the_only_machine` | The state is saved in both cases, and must be marked unmatched where nothing was saved |
+| Those that count a rank's starts, or hold each successor back | They allow for the one worker that replays |
+| `test_a_slow_copy_of_the_state_outlasts_every_time_out` | The machine loses its checkpoints, since no state would otherwise cross the link |
+| The referee | A replayed pass needs no second process once the job is resized to one worker. The rule said so, but the referee excused only new steps |
 | The outside check | It excuses no drift |
