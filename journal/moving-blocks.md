@@ -21,7 +21,7 @@ machine announces what it has. Only checked bytes are written to the memory, whi
 **Routes come from the view.** The takers of one donor form two binary trees, and a machine with children in one is a
 leaf of the other. Each zone has its own pair, and the zones form a chain. A tree has no direction: a machine asks
 the neighbour on the way to where the block enters. So the same trees serve a resume, where blocks enter at up to 16 readers.
-A machine has four or five peers at any size.
+A machine has about four peers at any size.
 
 **Followers** come at different times, so they have no common view of who takes part. Their donor sends each to the one
 before, for as long as the first is still fetching.
@@ -55,7 +55,18 @@ late would lose passes by that, so all still keep its results.
 
 ## Figures
 
-@@FIGURES@@
+`benchmarks/spread.py`, at 1 Gbit/s, with every machine on the same three cores of a busy host. Each is one run, in copies, from the last call of
+`join` until it has returned. So they include the snapshot, the hashes, the restore, and 5% for TCP's headers.
+
+| State, machines | 0.4.0 | Now |
+| --- | --- | --- |
+| 512 MiB, 4 | 3.45 | 1.52 |
+| The same, seeded | | 0.54, with nothing sent |
+| 1 GiB, 2 | | 1.30 |
+| 1 GiB, 4 | | 1.34 |
+
+`tests/simulation/test_block_stories.py` runs the same code on links that have a speed. Run once with 1,000 machines, 1 GiB took under 1.2 copies, and no
+machine had more than four peers.
 
 ## What is missed
 
