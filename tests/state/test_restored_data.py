@@ -7,6 +7,7 @@ import os
 import runpy
 import sys
 import textwrap
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import msgspec
@@ -91,7 +92,8 @@ class Program:
         exec(compile(JOB, "<job>", "exec"), ours)
         names |= {"join": ours.pop("Job"), "see": ours["see"]}
         del ours
-        runpy.run_path(os.fspath(self._path), names, "__main__")
+        with ThreadPoolExecutor(1) as apart:  # Or each search would read this module's tables too.
+            apart.submit(runpy.run_path, os.fspath(self._path), names, "__main__").result()
         return run
 
     def assert_resumes(self):
