@@ -114,7 +114,7 @@ def test_a_fork_is_not_rebuilt_with_a_changed_program(shell, train, digest):
     ("step", "args", "expected"),
     [(0, [], [0]), (2, [], [0, 1, 2]), (4, [], [4]), (11, [], range(4, 12))]
     + [(step, ["--stateless"], [step]) for step in (0, 3, 11)]
-    + [(3, ["--unsaved"], range(4))],
+    + [(2, ["--unsaved"], range(3)), (3, ["--unsaved"], [3])],
 )
 def test_replay_reruns_the_step_and_changes_nothing(shell, train, step, args, expected):
     train("run", "--machines", 2, "--until", 4, args=args, code=75)

@@ -24,6 +24,9 @@ def small_state(workers, **options):
     return job
 
 
+STATES = pytest.mark.parametrize("make", [drifting, small_state])
+
+
 def balancing(workers, **options):
     job = new_job(workers=workers, slots=4, **options)
     job.start = replace(job.start, balance=True)
@@ -66,7 +69,7 @@ def restores(job):
     return [each.start for each in views if each.source is not StateSource.LIVE]
 
 
-def stops_at(job, step):
+def stops_at(job, step, words="key 'weights'"):
     """Whether the job halts for other bits, and names this step and a key.
 
     A survivor that has begun the step without digesting its large state does so at the next.
@@ -74,9 +77,10 @@ def stops_at(job, step):
     job.referee.excused.add(Exit.NOT_REPRODUCIBLE)
     assert job.world.run(2000, job.ended)
     halt = job.referee.ending
-    steps = step, step + (job.habits.period > 1 and job.referee.history.view.ahead == step)
+    was_ahead = any(each.ahead == step for each in job.referee.history.recent_views)
+    steps = step, step + (job.habits.period > 1 and was_ahead)
     assert halt.code is Exit.NOT_REPRODUCIBLE and any(f"step {x}: " in halt.reason for x in steps)
-    return "key '" in halt.reason
+    return words in halt.reason
 
 
 def in_each_pass(monkeypatch, act):
@@ -86,7 +90,7 @@ def in_each_pass(monkeypatch, act):
 
 
 @LAYOUTS
-@pytest.mark.parametrize("make", [drifting, small_state])
+@STATES
 def test_a_change_in_the_pass_in_which_the_others_die_stops_the_job(workers, make):
     job = make(workers)
     survivor = in_the_pass(job, 22)
@@ -155,8 +159,9 @@ def test_no_worker_is_evicted_from_a_long_pass_that_is_replayed(monkeypatch, wor
 
 @PAIRS
 @CHANGES
-def test_steps_that_outlast_the_deadline_do_not_restart_the_replay(workers, changes):
-    job = small_state(workers, deadline_s=1.0)
+@STATES
+def test_steps_that_outlast_the_deadline_do_not_restart_the_replay(workers, changes, make):
+    job = make(workers, deadline_s=1.0)
     job.referee.drifts.always = (0, 23) if changes else None
     survivor, history = in_the_pass(job, 22), job.referee.history
     for home in job.homes.values():
@@ -369,8 +374,9 @@ def test_a_job_that_balances_grows_from_one_worker_without_a_replay():
 
 @PAIRS
 @CHANGES
-def test_a_kill_in_the_roll_call_of_a_resize_hides_no_change(workers, changes):
-    job = small_state(workers, slots=4)
+@STATES
+def test_a_kill_in_the_roll_call_of_a_resize_hides_no_change(workers, changes, make):
+    job = make(workers, slots=4)
     survivor, history = in_the_pass(job, 20), job.referee.history
     grow(job, 3)
     assert job.world.run(60, lambda: leader_of(job).leader.term.directive.action is Action.WAIT)
@@ -383,7 +389,8 @@ def test_a_kill_in_the_roll_call_of_a_resize_hides_no_change(workers, changes):
         change(job, survivor)
         assert stops_at(job, history.cursor)
     else:
-        assert finishes(job) and len(history.view.machines) == 3
+        assert job.world.run(60, lambda: len(history.view.machines) == 3) and survivor.alive
+        assert finishes(job)
 
 
 def test_a_kill_in_the_first_step_after_a_shrink_to_two_workers_copies_no_change():
@@ -395,7 +402,7 @@ def test_a_kill_in_the_first_step_after_a_shrink_to_two_workers_copies_no_change
     assert job.world.run(60, lambda: history.view.world_size == 2)
     assert history.view.machines == (survivor.machine, other.machine)
     other.local_workers[0].crash()
-    assert stops_at(job, 21)
+    assert stops_at(job, 21, "the replay gave other bits")
 
 
 @PAIRS
