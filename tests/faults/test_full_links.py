@@ -1,5 +1,6 @@
 """Links that are slow, or so full that they lose packets. They cost time, and nothing else."""
 
+import re
 import shutil
 
 import pytest
@@ -17,9 +18,13 @@ class Narrow(Network):
     def widen(self, name):
         self._queue("del", name, "")
 
+    def bytes_to(self, name):
+        """Since its link was narrowed."""
+        return int(re.search(r"Sent (\d+)", self._queue("show", name, ""))[1])
+
     def _queue(self, verb, name, kind):
         cable = f"v{self.host(name).rpartition('.')[2]}"
-        self._run("bridge", "tc", "qdisc", verb, "dev", cable, "root", *kind.split())
+        return self._run("bridge", "tc", "-s", "qdisc", verb, "dev", cable, "root", *kind.split())
 
 
 def test_a_link_that_is_full_is_never_blamed(make, fault_free):
@@ -41,6 +46,7 @@ def test_a_slow_copy_of_the_state_outlasts_every_time_out(make, fault_free):
     shutil.rmtree(job.folder / lost / "checkpoints")  # So that state must cross the link.
     job.start(lost)
     job.caught(restored)
+    assert job.bytes_to(lost) > 4 * program["floats"]
     job.widen(lost)
     restored.release()
     assert job.result() == fault_free(job)

@@ -20,6 +20,7 @@ class Drifts:
         self._ended_by = defaultdict(set)
         self._is_single = True
         self._single_at = set()  # The steps whose passes ran while it was.
+        self._replayed_alone = set()  # These need no second process, but may keep no older drift.
         self._changed_at = set()
 
     def sized(self, view, wanted_machines):
@@ -37,8 +38,8 @@ class Drifts:
     def passed(self, worker, task):
         """Call as the worker ends its pass for the step of this assignment."""
         self._ended_by[task.step].add(worker)
-        if self._is_single and task.world_size == 1:  # A replay, too.
-            self._single_at.add(task.step)
+        if self._is_single and task.world_size == 1:
+            self._replayed_alone.add(task.step)
         is_odd = self.always == (task.rank, worker.step) and task.world_size > 1
         if is_odd or worker in self.once:
             self._world.note("drift", worker.address, task.step)
@@ -52,5 +53,6 @@ class Drifts:
         history = self._history
         excused = self._changed_at & self._single_at
         require(is_true_state or excused, "the job finished with one rank's drift")
-        for step in set(range(history.origin, history.cursor)) - self._single_at:
+        alone = self._single_at | self._replayed_alone
+        for step in set(range(history.origin, history.cursor)) - alone:
             require(len(self._ended_by[step]) > 1, f"only one process ran the pass of step {step}")

@@ -265,7 +265,7 @@ class ShardedJob(jobs.Job):
 class ShardFaults(StoreFaults):
     TRIGGERS = (
         *("Build", "Update", "PieceDone", "NewWeights", "ListRequest", "BlockList"),
-        *("Vote", "Directive", "Committed", "Stored"),
+        *("BlockRequest", "BlockPart", "Vote", "Directive", "Committed", "Stored"),
     )
 
     def __init__(self, job, budget):

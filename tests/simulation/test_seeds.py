@@ -58,7 +58,10 @@ MUST_HAPPEN = {
         *("shares joined", "loose blocks swept", "damaged block mended", "block deleted"),
         *("checkpoint given up", "hung disk", "View from CHECKPOINT"),
     },
-    "shards": {"pieces moved", "pieces from a leaver", "pieces restored", "update written COPY"},
+    "shards": {
+        *("pieces moved", "pieces from a leaver", "pieces restored", "update written COPY"),
+        *("new world size", "lone survivor ahead"),
+    },
     "forks": {"fork", "fork at the end", "commit without every rank", "Halt with STOPPED"},
     "links": {
         *("takeover", "damaged payload", "new world size", "View from CHECKPOINT"),

@@ -72,10 +72,11 @@ def test_a_machine_that_loses_all_its_workers_costs_none(moment):
 
 
 @pytest.mark.parametrize("end", [0, 1])
-def test_either_end_of_a_move_may_be_lost(end):
+@pytest.mark.parametrize("moment", ["ListRequest", "BlockPart"])
+def test_either_end_of_a_move_may_be_lost(end, moment):
     job = begin(3, 6, copies=3)
     job.agents()[0].die()
-    at_next(job, "ListRequest", lambda *ends: ends[end].die())
+    at_next(job, moment, lambda *ends: ends[end].die())
     assert job.world.run(20, lambda: len(job.agents()) == 4)
     assert not replays(job)
 

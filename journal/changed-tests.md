@@ -1,0 +1,54 @@
+# The tests that changed after 0.4.0
+
+A test may change only if it stays as strict, or a new rule outdates it. Every changed or deleted test, harness and referee since 32862d7 was read for that,
+independently of the change. Where the diff gave no reason, the old form was run on the new code.
+
+## Made strict again
+
+| Test | What had been eased |
+| --- | --- |
+| `test_a_stop_saves_the_state_while_the_job_waits_for_a_machine` | Three machines for two. It has both now |
+| `test_a_resize_waits_for_a_worker_that_follows_alone` | Three workers for two. It has both now. With two no pass is lost, but the follower is restarted, since a copy cannot match its donor |
+| The survivors' stories | Two had lost the large state, one the check that the survivor lives, and all the name of the key |
+| The referee, `drifts.py` | A planned single worker's replay excused an older drift. It now excuses only the lack of a second process |
+| The scenario `shards` | It no longer had to meet a resize or a lone survivor, and no fault was aimed at the middle of a piece's move |
+| `test_a_slow_copy_of_the_state_outlasts_every_time_out` | It copies step 0's state, which the new worker could have had. It now counts the bytes on the link. That state is still half the size of the old one |
+| Two expected failures | They were not strict, and do not race. A third failed under conda-forge's Python only for lack of `os.memfd_create` |
+
+None of these exposed a bug.
+
+## Rightly outdated
+
+| Rule | Tests |
+| --- | --- |
+| [A run is an entry in the ledger](runs.md) | Those that gained `adopt` or `resume`, or expect a refusal. A cut-off or late host exits 69, and no longer waits without limit. A stop with no agent ends its run. Hooks shorten only the product's long waits |
+| [Matched passes](matched-passes.md) | Those listed there, and those that count or await one more worker for the replay. `test_a_lone_survivor_shows_what_the_other_rank_lost` needs a second checkpoint, or the replay from step 0 rebuilds the lost data. Two machines find a large state's drift within the promised 64 steps, not at once |
+| [Carried data is saved](saving-carried-data.md) | The deleted tests of timers, caches and printing. Refusals now use data that cannot be saved. A queue that nobody empties is saved, so its test's thread takes from it |
+| [One name, one function](named-evaluations.md) | A function that reads its rank repeats one part, and its timings need `varying`. The changelog says so |
+| [Pure snapshots](pure-snapshots.md) | A second restore is no longer tried, since the bytes must be equal, which is stricter |
+| [Encryption](encryption.md) | A relay cannot find a value to forge, so it flips, swaps, repeats and cuts. The forgery with a right checksum moved to two tests in one process |
+
+The simulator's other changes follow new messages. `test_no_checkpoint_passes_a_newcomer_whose_heartbeats_are_lost` gained a wait, and keeps its assertions.
+The new check of tokens excuses a newcomer whose folder hangs, which is a departure that `runs.md` explains.
+
+`.ci/run` still runs every test, and the README's commands without PyTorch. Only the 46 tests for a GPU were skipped in every stage. Where conda-forge is at hand, the slow tests now run on its Python alone.
+
+No expected failure pins a seed. `test_a_seed_that_once_failed` does, and since the messages have changed, its six seeds are now only six more runs.
+
+## Two outside checks that no longer run as written
+
+| Bug | Why | Evidence |
+| --- | --- | --- |
+| `waiting-agent-ignores-new-leader` | It needs `samestep resume` | With that added it holds. Its twin in `test_histories.py` has one coordinator for three, and hangs when the fix is taken out |
+| A chunk that fits no route | It uses the old seal | With the cipher in its place it holds. Its twin in `test_data_path.py` has eight variants |
+
+## Tests that raced
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| `test_below_its_minimum_the_job_waits` | Two kills are not simultaneous, so the leader may first make a view of two. Seen in 2 of 5 runs that shared one core | It takes either wording of "two machines are gone" |
+| `test_a_fault_during_a_resize` | By reading only: the job goes on while a new machine starts, so a slow start misses the trap's step | It waits for the new worker before it lets the step go |
+| `test_entries_survive_a_resume_on_other_ports` | [A bug in the product](bugs/sweep-misses-stale-note.md) | None, but that its ports stay reserved |
+| `test_hosts_that_were_given_a_copy_of_a_run_keep_their_own_ledgers` | Not found. Its log was lost, and it passed in ten later runs, five of them on one core | None |
+
+The changes in this last table have had no second reader. Nor has this one: two programs of `test_train.py` keep a child's pid on a scratch object, so that whole checkpoints can still be compared.
