@@ -12,10 +12,10 @@ independently of the change. Where the diff gave no reason, the old form was run
 | The survivors' stories | Two had lost the large state, one the check that the survivor lives, and all the name of the key |
 | The referee, `drifts.py` | A planned single worker's replay excused an older drift. It now excuses only the lack of a second process |
 | The scenario `shards` | It no longer had to meet a resize or a lone survivor, and no fault was aimed at the middle of a piece's move |
-| `test_a_slow_copy_of_the_state_outlasts_every_time_out` | It copies step 0's state, which the new worker could have had. It now counts the bytes on the link. That state is still half the size of the old one |
+| `test_a_slow_copy_of_the_state_outlasts_every_time_out` | It copied step 0's state, which is half as large, and which the new worker has anyway. It copies a later step's again, and counts the bytes on the link |
 | Two expected failures | They were not strict, and do not race. A third failed under conda-forge's Python only for lack of `os.memfd_create` |
 
-None of these exposed a bug.
+None of these exposed a bug in the product. The faults in `shards` found one in the simulator, which checked a slow save against the ranks of a later view (seed 51).
 
 ## Rightly outdated
 

@@ -37,16 +37,16 @@ def test_a_link_that_is_full_is_never_blamed(make, fault_free):
 def test_a_slow_copy_of_the_state_outlasts_every_time_out(make, fault_free):
     """One piece of it takes longer than a job may stand still, and all of it than a deadline."""
     program = {"floats": 300_007, "steps": 7}
-    job = make(Narrow, machines=2, machine_timeout=1.5, deadline=5, program=program)
+    job = make(Narrow, machines=2, machine_timeout=1.5, deadline=5, keep_every=2, program=program)
     job.hold("between", 5, 1)
     lost = job.agent_of(1)
     job.narrow(lost, "2mbit", "30k")
-    restored = job.trap("restoring", 0, 1)  # A lone survivor's passes are run again.
+    restored = job.trap("restoring", 2, 1)  # A lone survivor's last passes are run again.
     job.kill(lost)
     shutil.rmtree(job.folder / lost / "checkpoints")  # So that state must cross the link.
     job.start(lost)
     job.caught(restored)
-    assert job.bytes_to(lost) > 4 * program["floats"]
+    assert job.bytes_to(lost) > 8 * program["floats"]
     job.widen(lost)
     restored.release()
     assert job.result() == fault_free(job)

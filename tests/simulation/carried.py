@@ -28,11 +28,14 @@ class Carried:
             (worker.agent.machine.id, worker.local_rank, worker.step), set()
         ).add(data.tobytes())
 
-    def file(self, agent, step, state, gathered):
-        """Call when a writer is asked to save."""
-        context, blobs = agent.member.context, [b"".join(each) for each in gathered.blobs]
-        ranks = [(each, local) for each in context.view.machines for local in range(each.workers)]
-        may_lack = self._job.start.balance or context.view.stands_for
+    def file(self, agent, order):
+        """Call when a writer is asked to save. Its pieces may have taken until a later view."""
+        step, state, gathered = order.step, order.state, order.gathered
+        views = agent.member.context.view, *self._job.referee.history.recent_views
+        view = next(each for each in views if each and each.number == order.view)
+        blobs = [b"".join(each) for each in gathered.blobs]
+        ranks = [(each, local) for each in view.machines for local in range(each.workers)]
+        may_lack = self._job.start.balance or view.stands_for
         may_lack = may_lack or self._job.referee.history.finished
         for (machine, local), number in zip(ranks * bool(step), gathered.by_rank, strict=True):
             given = self._given.get((machine.id, local, step), ())
@@ -41,7 +44,7 @@ class Carried:
         require(len(set(blobs)) == len(blobs), "a blob is saved twice")
         state = self.state_in(state)
         file = np.concatenate([state, np.frombuffer(b"".join(blobs), np.uint8)])
-        first = self._files.setdefault((context.view.number, step), (gathered.by_rank, blobs))
+        first = self._files.setdefault((view.number, step), (gathered.by_rank, blobs))
         require(first == (gathered.by_rank, blobs), "two writers have other carried bytes")
         self._job.world.events["carried bytes saved"] += any(blobs)
         self.states[checksum(file)] = checksum(state)

@@ -308,7 +308,7 @@ class Disk:
         return ()
 
     def save(self, order, then):
-        file = self._agent.job.carried.file(self._agent, order.step, order.state, order.gathered)
+        file = self._agent.job.carried.file(self._agent, order)
         self.write(order.step, file, lambda *outcome: then(Saved(*order[:2], *outcome)))
 
     def write(self, step, state, then):

@@ -143,7 +143,7 @@ class BlockDisk(roles.Disk):
 
     def save(self, order, then):
         if order.gathered is not None:
-            self._agent.job.carried.file(self._agent, order.step, order.state, order.gathered)
+            self._agent.job.carried.file(self._agent, order)
         order = order._replace(state=_as_file(order.state))
         self._write(order, partial(self._writer.save, STORE, order, cut(order)), then)
 
