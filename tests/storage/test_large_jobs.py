@@ -60,3 +60,15 @@ def test_one_key_is_read_without_the_rest_and_is_exported(shell):
         found = load_file(shell.folder / f"{file}.safetensors")
         assert found.keys() == names and all((found[x] == whole[x]).all() for x in names)
     assert "has no key 'x'" in shell.run("export", "run", "-o", "x", "--key", "x", code=2).err
+
+
+@pytest.mark.slow
+def test_faults_during_saves_leave_no_pile_of_files_or_blocks(shell):
+    (counts := shell.folder / "counts").touch()
+    options = "--workers", 2, "--checkpoint-every", 2
+    job = shell.start("run", "--dir", "run", *options, SCRIPT.with_name("struck_job.py"))
+    for strikes in range(9):
+        shell.until(lambda strikes=strikes: counts.read_text().count("\n") > strikes)
+    job.process.terminate()
+    job.ends_with(75)
+    assert max(map(float, counts.read_text().split())) <= 5
