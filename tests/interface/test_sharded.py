@@ -43,10 +43,10 @@ PLACES = dict.fromkeys(("before", "declared", "update", "part", "body", "joined"
 RIGHT = "RESULT 42.0 42.0"
 
 
-def run(shell, *options, code=0, machines=2, **lines):
+def run(shell, *options, code=0, machines=2, folder="run", **lines):
     (shell.folder / "train.py").write_text(PROGRAM.format(**PLACES | lines))
     layout = "--coordinators", 1, "--machines", machines
-    return shell.run("run", "--dir", "run", *layout, *options, "train.py", code=code)
+    return shell.run("run", "--dir", folder, *layout, *options, "train.py", code=code)
 
 
 ONES = "np.ones(3, np.float32)"
@@ -138,3 +138,21 @@ def test_a_resume_with_another_cut_is_refused_and_loses_nothing(shell, options):
     refused = run(shell, *options, code=Exit.USAGE, before="options['whole'] = ['b']")
     assert "the job began with one of other tensors" in refused.err
     assert run(shell).out.count(RIGHT) == 2
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("rank", [0, 1])
+def test_one_ranks_edit_is_found_before_the_new_weights_replace_it(shell, rank):
+    before = "options['copies'], options['whole'] = 1, ['w']"
+    edit = f"weights['w'] += step.number == 2 and rank == {rank}"
+    done = run(shell, before=before, loop=edit, code=Exit.NOT_REPRODUCIBLE)
+    assert "step 3: the weights 'w' differ between rank 0 and rank 1" in done.err
+
+
+@pytest.mark.slow
+def test_a_fork_cannot_drop_the_sharded_state(shell):
+    lines = {"declared": "del state['moments']"}
+    run(shell, "--until", 3, code=Exit.STOPPED, joined="job.shard(moments)", **lines)
+    shell.run("fork", "run", "--at", 3, "--dir", "fork")
+    refused = run(shell, code=Exit.USAGE, folder="fork", joined="body = lambda _: None", **lines)
+    assert "the program has no `Sharded`" in refused.err

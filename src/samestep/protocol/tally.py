@@ -96,7 +96,7 @@ class Tally:
     def add_rank(self, findings: Findings, timing: Timing, admitted_at: int = 0) -> None:
         """Adds what one worker found. Its rank is in `timing`."""
         if findings != self._last_merged:
-            compared = "state", "work", "modes", "layers", "layout"
+            compared = "state", "weights", "work", "modes", "layers", "layout"
             filled = [name for name in compared if getattr(findings, name)]
             filled += ["names"] * (findings.names is not None)
             self._merge(findings, dict.fromkeys(filled, timing.slowest_rank))
@@ -166,6 +166,12 @@ class Tally:
                 "Is something that the update depends on, such as an optimizer, missing from "
                 "`state`?",
             )
+        if key := _differing(ours.weights, theirs.weights):
+            raise MustHalt(
+                Exit.NOT_REPRODUCIBLE,
+                f"step {self.step}: the weights {key!r} differ {between('weights')}. Change them "
+                "only in the update of `Sharded`, or in the loop alike on every rank.",
+            )
         if key := _differing(ours.modes, theirs.modes):
             raise MustHalt(
                 Exit.NOT_REPRODUCIBLE,
@@ -192,6 +198,7 @@ class Tally:
             ours.modes or theirs.modes,
             tuple(sorted({*ours.unsaved, *theirs.unsaved})[:MOST_NAMED]),
             metrics=largest(ours.metrics, theirs.metrics),
+            weights=ours.weights or theirs.weights,
             has_callback=next(iter(callbacks), None),
             layers=layers,
             code=ours.code | theirs.code,

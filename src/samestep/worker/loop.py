@@ -249,7 +249,8 @@ class Loop:
             return go.assignment.action is Action.RUN and self._has_records(run)
 
         findings = self_check.findings(now, work.digests if work else None, computed=computed)
-        run.finish(with_files(replace(findings, layout=layout)), busy_s)
+        weights = self._sharded.weights.digests() if self._sharded and self.world_size > 1 else {}
+        run.finish(with_files(replace(findings, layout=layout, weights=weights)), busy_s)
         session.step_took(time.perf_counter() - self._resumed_at)
         self._resumed_at, session.waited_s = time.perf_counter(), 0.0
         return value

@@ -210,6 +210,8 @@ class Findings(Record, frozen=True):
     lost: dict[str, int] = field(default_factory=dict)
     first_values: int = 0  # A digest of what it read from the state between `join` and its loop.
     has_callback: bool | None = None  # Whether the program has called `job.on_metrics`.
+    # Digests of the weights of its `Sharded`. They are compared at every step, and not recorded.
+    weights: dict[str, int] = field(default_factory=dict)
 
     def with_work(self, digests: dict[str, int]) -> "Findings":
         """A copy of a live state gives a worker other first values, so a proof compares those."""

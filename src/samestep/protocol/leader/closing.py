@@ -39,8 +39,8 @@ def close_step(
     step = directive.step
     if directive.action is Action.FINISH:
         return None  # The tally still holds the votes that closed the job.
-    if tally.pieces is not None:
-        shards.require_cut(history, tally.pieces.sharding)
+    if tally.pieces or directive.action is Action.RUN:
+        shards.require_cut(history, tally.pieces.sharding if tally.pieces else None)
     if mismatch := state_mismatch(history, term.recorded_state(step), tally):
         raise proofs.refuted(history, step, mismatch, term.member_heartbeats)
     stopping.require_proof(step)

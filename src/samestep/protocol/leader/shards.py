@@ -5,9 +5,10 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from samestep.core.entries import Machine, Sharding, Shards, Stock, View
+from samestep.core.errors import Exit
 from samestep.core.messages.agents import Heartbeat
 from samestep.core.shards.placement import holders, place
-from samestep.protocol.halt import other_cut
+from samestep.protocol.halt import MustHalt, other_cut
 from samestep.protocol.history import History
 from samestep.protocol.layout import possible_holders
 
@@ -40,10 +41,16 @@ def placed(
     return replace(view, shards=shards)
 
 
-def require_cut(history: History, sharding: Sharding) -> None:
-    """Raises `MustHalt` if a replay from step 0 would make pieces unlike the checkpoints'."""
+def require_cut(history: History, sharding: Sharding | None) -> None:
+    """Raises `MustHalt` unless the program's `Sharded`, or its lack of one, is the job's."""
     job = history.sharding
-    if history.cursor and (job is None or job.tensors != sharding.tensors):
+    if job and not sharding:
+        raise MustHalt(
+            Exit.USAGE,
+            "the program has no `Sharded` or `shard=True`, so it would go on without the job's "
+            "sharded state",
+        )
+    if sharding and history.cursor and (job is None or job.tensors != sharding.tensors):
         raise other_cut(had_one=job is not None)
 
 

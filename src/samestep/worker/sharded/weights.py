@@ -15,6 +15,7 @@ from samestep.core.reduce import arithmetic
 from samestep.core.shards.cut import Segment, Tensor, cut, length
 from samestep.core.shards.specs import Specs
 from samestep.device.arrays import on_device
+from samestep.state.bulk import scan_all
 from samestep.state.tree import Flattener
 from samestep.transport.memory import Bytes
 from samestep.worker.sharded import pages
@@ -64,6 +65,11 @@ class Weights:
         for each in self.pieces[piece]:
             span = range(each.in_piece.start * size, each.in_piece.stop * size)
             pages.fill(self._flat(each.tensor).view(np.uint8), each.start * size, data, span)
+
+    def digests(self) -> dict[str, int]:
+        """The commit replaces the weights, so a later check would miss that ranks had differed."""
+        scans = scan_all([self._flat(index) for index in range(len(self.tensors))])
+        return {each.name: digest for each, (digest, _) in zip(self.tensors, scans, strict=True)}
 
     def require_saved(self, state: dict[Any, Any]) -> None:
         """Raises `UsageError` unless each has memory of its own, which a restore fills."""
