@@ -1,6 +1,6 @@
 # The tests that changed after 0.4.0
 
-A test may change only if it stays as strict, or a new rule outdates it. Every changed or deleted test, harness and referee since 32862d7 was read for that,
+A test may change only if it stays as strict, or a new rule outdates it. Every changed or deleted test, harness and referee from 32862d7 to 995ef822 was read for that,
 independently of the change. Where the diff gave no reason, the old form was run on the new code.
 
 ## Made strict again
