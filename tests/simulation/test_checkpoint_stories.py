@@ -267,7 +267,7 @@ def test_a_guarded_name_stops_no_replay_for_a_lone_survivor():
 
 @pytest.mark.parametrize(
     ("workers", "write_s", "least_s", "most_s"),
-    [((2,), 0, 30, 35), ((1, 1), 0, 30, 35), ((2,), 1, 50, 90), ((3,), 0, 300, 305)],
+    [((2,), 0, 15, 20), ((1, 1), 0, 15, 20), ((2,), 1, 50, 90), ((3,), 0, 300, 305)],
 )
 def test_a_job_that_one_fault_can_leave_alone_saves_sooner_if_that_is_cheap(
     monkeypatch, workers, write_s, least_s, most_s
@@ -287,3 +287,15 @@ def test_a_job_that_one_fault_can_leave_alone_saves_sooner_if_that_is_cheap(
 
     assert saves_by(305)
     assert not saves_by(least_s - 2) and saves_by(most_s) and history.cursor < 70
+
+
+@pytest.mark.parametrize("victim", [0, 1])
+def test_a_survivors_replay_is_not_taken_for_a_resume_that_needs_the_self_test(victim):
+    job = new_job(workers=(2,), self_test=True)
+    history = job.referee.history
+    assert job.world.run(60, lambda: history.cursor == 30)
+    workers = job.agents()[0].local_workers
+    survivor = workers[1 - victim]
+    workers[victim].crash()
+    assert job.world.run(60, lambda: history.finished) and survivor.alive
+    assert history.view.number == 2 and 0 < history.view.start < history.view.ahead

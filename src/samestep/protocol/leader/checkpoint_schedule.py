@@ -33,7 +33,7 @@ from samestep.protocol.retention import File
 _LAST_HOPE_DEADLINES = 10  # For a silent writer, once the others have failed.
 _RETRY_S = 60.0  # From one try to the next, while they fail.
 # A job that saves sooner does so at most this many times as often, and for this share of its time.
-_SOONER, _SAVING_SHARE = 10, 0.02
+_SOONER, _SAVING_SHARE = 20, 0.02
 
 
 class CheckpointSchedule:
@@ -64,9 +64,10 @@ class CheckpointSchedule:
         last = self._tried_at or (newest.time if newest else 0.0)
         is_free = self.step is None and self._written is None
         every_s = min(policy.checkpoint_every_s, _RETRY_S if self._failing_since else inf)
-        if sooner and not self._failing_since:
-            every_s = min(every_s, max(every_s / _SOONER, self._took_s / _SAVING_SHARE))
-        return is_free and abs(date - last) >= every_s
+        idle_s = abs(date - max(last, newest.time if newest else 0.0))
+        is_cheap = idle_s >= max(every_s / _SOONER, self._took_s / _SAVING_SHARE)
+        is_early = sooner and is_cheap and not self._failing_since
+        return is_free and (is_early or abs(date - last) >= every_s)
 
     def hasten(self) -> None:
         """Makes the next checkpoint due at once."""

@@ -119,6 +119,7 @@ def self_test_step(history: History, view: View, policy: Policy) -> int | None:
     if policy.self_test_new_job and history.cursor <= history.origin + _NEW_JOB_TESTED_AT:
         return history.origin + _NEW_JOB_TESTED_AT
     resumed = view.source is StateSource.CHECKPOINT and history.origin < view.start < history.cursor
+    resumed &= not view.ahead  # A survivor's variables differ from the new workers' already.
     # The worker that it restarts would lose the carried data that it has just been given.
     return history.cursor if resumed and policy.self_test and not history.checks.saved else None
 
