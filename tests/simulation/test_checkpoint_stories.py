@@ -1,12 +1,15 @@
 """Checkpoints at the moments that random faults seldom hit. The keeper judges each deletion."""
 
 from functools import partial
+from itertools import chain, product
 
 import pytest
 from msgspec.structs import replace
 
 from samestep.core.entries import Policy, StateSource
 from samestep.core.errors import Exit
+from samestep.core.reduce.tree import cut
+from samestep.protocol.layout import slots_by_rank
 
 from .job import Job
 from .planted import ALONE_BUGS, plant
@@ -299,3 +302,12 @@ def test_a_survivors_replay_is_not_taken_for_a_resume_that_needs_the_self_test(v
     workers[victim].crash()
     assert job.world.run(60, lambda: history.finished) and survivor.alive
     assert history.view.number == 2 and 0 < history.view.start < history.view.ahead
+
+
+def test_every_rank_keeps_its_own_slots_while_a_survivor_waits():
+    for slots, size in product(range(1, 20), range(2, 11)):
+        for survivor in range(size):
+            spans = [slots_by_rank(slots, size, range(x, x + 1), survivor) for x in range(size)]
+            held = [[slot for span in each for slot in range(*span)] for each in spans]
+            assert not held[survivor] and [*chain(*held)] == [*range(slots)]
+            assert all({*cut(slots, size, x)} <= {*held[x]} for x in range(size) if x != survivor)

@@ -157,3 +157,20 @@ def test_a_newcomer_whose_folder_hangs_takes_part_until_that_shows_no_token():
     assert goes_on(job) and not told
     job.homes["a1"].share_hangs = False
     assert job.world.run(5, lambda: told == [("a1", Exit.USAGE)])
+
+
+def test_an_agent_that_comes_while_the_halt_is_on_its_way_does_not_resume_the_job(monkeypatch):
+    job = job_at_step_three(1, agents=1)
+    leader, history, job.by_hand = leader_of(job).leader, job.referee.history, True
+    learned = leader.learned
+
+    def hear_of_one_more(entry):
+        if isinstance(entry, entries.Halt):
+            old = leader.term.member_heartbeats[0]
+            leader.heartbeat(replace(old, machine=replace(old.machine, id=99)))
+        learned(entry)
+
+    job.addresses_by_id[99] = "a0"
+    monkeypatch.setattr(leader, "learned", hear_of_one_more)
+    stop(job)
+    assert not job.world.run(5, lambda: history.view.number > 1) and history.halt

@@ -72,10 +72,14 @@ def possible_holders(view: View) -> dict[int, Machine]:
 
 
 def slots_by_rank(slots: int, world_size: int, ranks: range, without: int | None = None) -> Spans:
-    """The slots of these neighbouring ranks, if all but `without` hold their even share."""
+    """The slots of these neighbouring ranks, of which each holds its even share.
+
+    That of rank `without` goes to the rank before it, or from rank 0 to rank 1.
+    """
     if without is not None:
-        start, stop = (each - (each > without) for each in (ranks.start, ranks.stop))
-        return slots_by_rank(slots, world_size - 1, range(start, stop)) if start < stop else ()
+        moved = {without: without + 1} if without else {1: 0}
+        start, stop = (moved.get(each, each) for each in (ranks.start, ranks.stop))
+        return slots_by_rank(slots, world_size, range(start, stop)) if start < stop else ()
     first, last = (tree.cut(slots, world_size, rank) for rank in (ranks[0], ranks[-1]))
     return tree.joined([(first.start, last.stop)])
 

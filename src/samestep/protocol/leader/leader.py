@@ -169,6 +169,8 @@ class Leader:
             case Halt() as halt, _:
                 term.take_members()
                 term.send_away(halt.agents)
+                for late in [*term.roster.heartbeats]:  # They came while the halt was on its way.
+                    term.roster.forget(late)
                 self._must_halt, term.stop_requested, self.stops_by_command = None, False, False
                 self._queued = [each for each in self._queued if not isinstance(each, Resize)]
                 self._end_view(EndOfView(""))
