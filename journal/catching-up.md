@@ -12,21 +12,23 @@ By `matched-passes.md`, a kill in a job of two costs all the compute since the l
 | Each agent keeps a matched state in memory | Not built. It is a whole state for each machine, which the recording was deleted for |
 | Replay at the end under `balance` | It runs the rest of the job twice |
 
-The interval is 50 times what the last checkpoint took, from its request to its last writer's answer. It is at least a tenth of `--checkpoint-every`, and at most all of it.
+The interval is 50 times what the last checkpoint took, from its request to its last writer's answer. It is at least a twentieth of `--checkpoint-every`, and at most all of it.
 That time includes a step's votes, so a job with steps or checkpoints of 6 s gains nothing.
 
 ## Measured
 
-`experiments/survivor_cost.py`, with two workers, 32 MiB, steps of about 32 ms and the default interval. Each cell is one run, and all ran at once on a machine with a load of 60 to 80 on 32 cores.
+`experiments/survivor_cost.py`, with two workers, 32 MiB, steps of about 32 ms and the default interval. Each cell is one run, and six or ten ran at once on a machine with a load of 60 to 80 on 32 cores.
 All runs of one length ended in the same digest.
 
-| Kill at step | Longest gap before | Now | Before, under `balance` | Now |
+| Kill at step | Longest gap before | With a floor of 30 s | Now, with 15 s | The same three under `balance` |
 | --- | --- | --- | --- | --- |
-| 2,000 | 96 s | 23 s | 96 s | 19 s |
-| 3,000 | 144 s | 28 s | 145 s | 22 s |
-| 6,000 | not run | 24 s | not run | 28 s |
+| 2,000 | 96 s | 23 s | 22 s | 96, 19 and 3 s |
+| 3,000 | 144 s | 28 s | 22 s | 145, 22 and 4 s |
+| 6,000 | not run | 24 s | 16 s | not run, 28 and 11 s |
 
-Checkpoints came 30 s apart. In the two longest runs, each added 0.06 to 0.22 s to the six steps around it, which is 0.2 to 0.7% of the job.
+A gap depends mostly on where in the interval the kill falls, so the short ones under `balance` are luck. The floor was halved since a job in its first 30 s gained nothing.
+In the two longest runs at 30 s, each checkpoint added 0.06 to 0.22 s to the six steps around it. Every 15 s, that would be 0.4 to 1.5% of the job.
+Their ledgers also showed a needless self-test (`bugs/self-test-after-survivors-replay.md`).
 The wait under `balance` is shorter, and is still there.
 
 ## One way to catch up: a design, not built

@@ -68,8 +68,9 @@ def check_complete(history, finished):
 
 
 def check_against_reference(history, steps, spec):
-    first_yields = {}
+    first_yields, yielded_at = {}, {}
     for who, event in history.of(Yielded):
+        yielded_at[event.step] = min(event.time, yielded_at.get(event.step, math.inf))
         first_yields[who] = min(event.step, first_yields.get(who, math.inf))
     own_calls = {
         (who, event.step, event.world_size)
@@ -81,13 +82,24 @@ def check_against_reference(history, steps, spec):
         if number >= len(steps):
             continue  # Never committed, which check_complete judges.
         proves = isinstance(event, Began) and (who, number, event.world_size) in own_calls
-        for rule, what, actual, expected in comparisons(event, steps[number], spec, proves):
+        past = yielded_at.get(number, math.inf) < event.time
+        for rule, what, actual, expected in comparisons(event, steps[number], spec, proves, past):
             if actual != expected:
                 yield rule, f"step {number}, {who}: {what} is {actual}, not {expected}"
 
 
-def comparisons(event, step, spec, proves):
-    """`proves` says that the worker is new, and also began this step under a rank other than 0."""
+def with_a_survivors_slots(event):
+    """A rank keeps its share in a replay. It may add all of the next rank's, or rank 1 rank 0's."""
+    shares, rank = reference.cut(range(event.slots), event.world_size), event.rank
+    firsts = [rank] * (rank + 1 < event.world_size) + [0] * (rank == 1)
+    return [[*shares[first], *shares[first + 1]] for first in firsts]
+
+
+def comparisons(event, step, spec, proves, past):
+    """`proves` says that the worker is new, and also began this step under a rank other than 0.
+
+    `past` says that the step has been yielded before.
+    """
     match event:
         case Began():
             share = reference.cut(range(event.slots), event.world_size)[event.rank]
@@ -95,6 +107,8 @@ def comparisons(event, step, spec, proves):
                 share = [slot for slot in dict.fromkeys(event.held) if 0 <= slot < event.slots]
             elif proves and (event.rank, event.held) == (0, [0]):  # A proof of slot 0 alone.
                 share = [0]
+            elif past and event.replayed and event.held in with_a_survivors_slots(event):
+                share = event.held
             yield "slices", f"rank {event.rank} of {event.world_size}'s share", event.held, share
             yield "slices", "the epoch", event.epoch, step.epoch
             yield "model", "the state on entry", event.state, step.state_before

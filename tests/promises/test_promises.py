@@ -75,6 +75,7 @@ def test_an_honest_record_passes(honest):
         ("slices", Read, lambda e: replace(e, records=e.records[::-1])),
         ("slices", Began, lambda e: replace(e, rank=(e.rank + 1) % e.world_size)),
         ("slices", Began, lambda e: replace(e, rank=0, held=[0], world_size=2)),
+        ("slices", Began, lambda e: replace(e, rank=0, held=[*range(e.slots)], world_size=2)),
         ("slots", Began, lambda e: replace(e, slots=8)),
         ("sums", Got, lambda e: replace(e, value="0")),
         ("sums", Got, lambda e: replace(e, step=e.step + 1, name="all/grad")),

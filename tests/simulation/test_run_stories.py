@@ -169,6 +169,7 @@ def test_an_agent_that_comes_while_the_halt_is_on_its_way_does_not_resume_the_jo
             old = leader.term.member_heartbeats[0]
             leader.heartbeat(replace(old, machine=replace(old.machine, id=99)))
         learned(entry)
+        assert 99 not in leader.term.roster.heartbeats
 
     job.addresses_by_id[99] = "a0"
     monkeypatch.setattr(leader, "learned", hear_of_one_more)
