@@ -167,7 +167,7 @@ def test_an_agent_that_comes_while_the_halt_is_on_its_way_does_not_resume_the_jo
     def hear_of_one_more(entry):
         if isinstance(entry, entries.Halt):
             old = leader.term.member_heartbeats[0]
-            leader.heartbeat(replace(old, machine=replace(old.machine, id=99)))
+            leader.heartbeat(replace(old, machine=replace(old.machine, id=99, home="late")))
         learned(entry)
         assert 99 not in leader.term.roster.heartbeats
 

@@ -164,6 +164,7 @@ class Running:
             return end
         followers, policy, date = cover.following, term.roster.policy, term.port.date()
         is_new = step == term.history.cursor and self._parting is None
+        is_new &= step > self._view.ahead  # A survivor's state is compared before it is saved.
         sooner = self._may_leave_one and self._has_state
         sooner &= not (followers or term.history.matching.owed)
         if is_new and sooner and self._lacks_copy:
