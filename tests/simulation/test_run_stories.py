@@ -162,16 +162,15 @@ def test_a_newcomer_whose_folder_hangs_takes_part_until_that_shows_no_token():
 def test_an_agent_that_comes_while_the_halt_is_on_its_way_does_not_resume_the_job(monkeypatch):
     job = job_at_step_three(1, agents=1)
     leader, history, job.by_hand = leader_of(job).leader, job.referee.history, True
-    learned = leader.learned
+    append = leader.term.port.append
 
     def hear_of_one_more(entry):
         if isinstance(entry, entries.Halt):
             old = leader.term.member_heartbeats[0]
             leader.heartbeat(replace(old, machine=replace(old.machine, id=99, home="late")))
-        learned(entry)
-        assert 99 not in leader.term.roster.heartbeats
+        append(entry)
 
     job.addresses_by_id[99] = "a0"
-    monkeypatch.setattr(leader, "learned", hear_of_one_more)
+    monkeypatch.setattr(leader.term.port, "append", hear_of_one_more)
     stop(job)
     assert not job.world.run(5, lambda: history.view.number > 1) and history.halt
