@@ -29,10 +29,10 @@ def die_during_a_save():
 state = {"w": np.arange(3 << 20, dtype=float)}
 data = samestep.Manifest.from_counts([10**8])
 with samestep.join(data, seed=1, global_batch=16, state=state) as job:
-    watching = job.rank != 1 or COUNTS.read_text().count("\n") >= 9
     for _, total in job.map_reduce(lambda part: {"g": 1.0}):
         state["w"][:: 1 << 18] += total["g"]  # No two checkpoints share a block of it.
         time.sleep(0.04)
-        if not watching:
-            threading.Thread(target=die_during_a_save, daemon=True).start()
-            watching = True
+        # A variable would not do, since a restore brings it back.
+        is_watching = any(each.name == "watcher" for each in threading.enumerate())
+        if job.rank == 1 and not is_watching and COUNTS.read_text().count("\n") < 9:
+            threading.Thread(target=die_during_a_save, name="watcher", daemon=True).start()
