@@ -55,21 +55,23 @@ late would lose passes by that, so all still keep its results.
 
 ## Figures
 
-`benchmarks/spread.py`, at 1 Gbit/s, with every machine on the same three cores of a busy host. Each is one run, in copies, from the last call of
+`benchmarks/spread.py`, at 1 Gbit/s, with every machine on the same three cores of a busy host. Each figure is one run, and the versions alternate. They are in copies, from the last call of
 `join` until it has returned. So they include the snapshot, the hashes, the restore, and 5% for TCP's headers.
 
 | State, machines | 0.4.0 | Now |
 | --- | --- | --- |
-| 512 MiB, 4 | 3.45 | 1.52 |
+| 512 MiB, 4 | 3.45, 3.37, 3.39 | 1.52, 1.49, 1.58 |
 | The same, seeded | | 0.54, with nothing sent |
 | 1 GiB, 2 | | 1.30 |
 | 1 GiB, 4 | | 1.34 |
+| 256 MiB at 500 Mbit/s, 8 | | 1.80 |
 
 `tests/simulation/test_block_stories.py` runs the same code on links that have a speed. Run once with 1,000 machines, 1 GiB took under 1.2 copies, and no
 machine had more than four peers.
 
 ## What is missed
 
+- **1.3 copies** was reached on real processes only with two machines.
 - **Memory.** The goal was a machine's share and a fixed buffer. A donor and a receiver each still hold one whole snapshot beside the worker's state, until the step
   ends. `State.restore` takes one buffer, and `load_state_dict` takes all tensors at once.
 - A follower gets a newer snapshot in each view, so it keeps only the blocks that have not changed. An older one could make it run a pass that a checkpoint has already passed.

@@ -44,6 +44,7 @@ MUST_HAPPEN = {
         *("packed keys of a group", "keys taken out of a group's packs", "a pack for an idle rank"),
         *("probe of a schedule", "trial of a schedule", "inferred border", "carried bytes saved"),
         *("claim", "uneven counts", "slow machine swapped", "start on invitation", "shared update"),
+        "block that a new worker had",
     },
     "followers": {
         *("commit without every rank", "followed by a worker", "state for a follower"),
