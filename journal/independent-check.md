@@ -640,3 +640,27 @@ No source file has changed since 90b2914. No run was repeated for a better verdi
 | 9f3c691 | `upgrade.py` from d97963f, 1f57569 and 6cfad21, without `finetune` | 9, 10 and 8 programs kept their digests. The last release has no `balance`, so that program could not start there |
 | 9f3c691 | A wheel and a git URL, each in a new environment, and a real Slurm | The README's digest in all three. The tutorial ran from the wheel |
 | 9f3c691 | The tests of `make test-old-torch` | 1,300 passed. Nine failed with C modules that had not been rebuilt, and passed once they were |
+
+## Blocks, sharding and encryption
+
+Programs written for this check ran on real processes on one host, with states of up to 60 MiB. Each printed a hash of its weights,
+which was compared with that of an unbroken, unsharded job of one worker. Eleven jobs met 140 random faults: kills, pauses, resizes and stops, some
+set off by a block's draft appearing. After each exit, every checkpoint past step 0 that `status` listed was loaded and compared too. Three of the eleven ran after the fixes.
+
+| Promise | What was tried | Verdict |
+| --- | --- | --- |
+| A checkpoint that counts is whole and right, and pruning spares the named and kept ones | Those jobs, with a shared folder, with none, and one on SeaweedFS. Old and empty disks | Held |
+| A damaged block costs only a replay | Blocks of the last and of a named checkpoint, both copies of a frozen one, and pieces | Held, but for **`bugs/finished-job-keeps-lost-piece.md`, which is open** |
+| Forks, copies and new folders stand alone | A 33 MiB run of 0.4.0 was resumed, moved to two new folders in turn, and forked. Each source was then deleted | Held |
+| `export` and `load_state(keys=)` give the saved values | Tied, transposed, expanded, sparse, complex and 8-bit tensors | Held |
+| Sharded bits depend on neither size nor faults | One to three copies, `balance`, `break`, `evaluate`, a schedule, edits in the pass, steps with no update, `--skip`, `replay`, `--recover origin` | Held |
+| A job cannot go on with another `shard` | A resume and a fork without it | **The fork exited 0 with another model.** Fixed: `bugs/fork-dropped-sharded-state.md` |
+| Ranks that drift apart stop the job | Rank 0 alone halved a sharded weight | **Exit 0, with a model that depended on the size.** Fixed: `bugs/new-weights-hid-a-drift.md` |
+| A newcomer gets the job's state | First weights that differ in two elements, equal blocks, and a second kill 1 to 4 s after the first | Held |
+| A result that is not copied keeps its value | Kept views, forked children, writes through its address, a kill | Held |
+| Forked roles behave as new processes | Every job above, and a launcher with no standard streams | Held |
+| No nonce or key is used twice, and no byte before its tag | The handshake, the frames and the data threads were read. Nothing was run | No fault found |
+
+Both wrong answers came from a user's mistake, and none from a fault. The random faults hit only NumPy programs with one
+coordinator, and no kill was aimed at a transfer's middle. `train(shard=True)` was only stopped, resumed and forked, in float32.
+One warning was false: a torch loop that assigns to its parameters' `.data` is told that it carries its optimizer outside `state`. Its resume had the right bits.

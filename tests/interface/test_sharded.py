@@ -5,6 +5,7 @@ import pytest
 
 import samestep
 from samestep.core.errors import Exit
+from samestep.core.listing import listing_in
 
 PROGRAM = """
 import os, time
@@ -156,3 +157,15 @@ def test_a_fork_cannot_drop_the_sharded_state(shell):
     shell.run("fork", "run", "--at", 3, "--dir", "fork")
     refused = run(shell, code=Exit.USAGE, folder="fork", joined="body = lambda _: None", **lines)
     assert "the program has no `Sharded`" in refused.err
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(reason="finished-job-keeps-lost-piece", raises=samestep.DataError)
+def test_a_finished_job_that_is_run_again_writes_a_lost_piece(shell):
+    run(shell, "--checkpoint-dir", "shared", machines=1)
+    shared = shell.folder / "shared"
+    piece = listing_in(max(shared.glob("step-*")).read_bytes()).pieces[1]
+    (file,) = shared.glob(f"blocks/{piece.digest.hex()}.*")
+    file.unlink()
+    assert RIGHT in run(shell, machines=1).out
+    assert (samestep.load_sharded(shared)["w"]["m"] == 12).all()
