@@ -311,3 +311,18 @@ def test_every_rank_keeps_its_own_slots_while_a_survivor_waits():
             held = [[slot for span in each for slot in range(*span)] for each in spans]
             assert not held[survivor] and [*chain(*held)] == [*range(slots)]
             assert all({*cut(slots, size, x)} <= {*held[x]} for x in range(size) if x != survivor)
+
+
+def test_checkpoints_go_on_after_a_long_replay_behind_a_survivor():
+    world, policy = World(0), Policy(2, checkpoint_every_s=0.2)
+    job = Job(
+        world, coordinators=1, workers=[1, 1], policy=policy, steps=999, slots=2, compute_s=0.05
+    )
+    history = job.referee.history
+    assert world.run(60, lambda: history.cursor >= 40)
+    for home in job.homes.values():
+        home.files = {file: state for file, state in home.files.items() if not file[0]}
+        home.full_until = world.now + 1
+    job.agents()[1].local_workers[0].crash()
+    assert world.run(60, lambda: history.view.ahead > history.view.start + 30)
+    assert world.run(20, lambda: max(history.checkpoints) > 50)

@@ -225,6 +225,7 @@ class Running:
         """Whether a long replay is due for a checkpoint, from which a resume could go on."""
         term, policy = self._term, self._term.roster.policy
         is_usable = step <= term.history.checks.provable and policy.recover is not Recover.ORIGIN
+        is_usable &= step > self._view.ahead  # None can be made without the survivor.
         is_free = policy.until is None and not term.stop_requested
         is_long = abs(date - self._view.time) >= policy.checkpoint_every_s
         return is_usable and is_free and is_long and term.checkpoint_schedule.due(policy, date)
