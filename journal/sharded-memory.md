@@ -40,6 +40,10 @@ Those two changes, in turn with the first version on an idle host, three runs ea
 the first commit. It now goes once every machine has called `update`, since all have the state by then. On the 4 machines, in one run each, that
 took the first step's peak from 1,401 MiB to 1,250.
 
+**Both goals are missed.** With the pieces in the checkpoints, and one of those among three timed steps, [a step](../docs/performance.md#sharded-state) was 1.88 times as fast as
+FSDP2's, and the peak was 2.16 to 2.21 GiB. The timed steps peaked at 1.97 to 2.09. We had guessed that freeing the snapshot would close that difference,
+and did not find out whether the peak is now at the start or at the last checkpoint. No larger model was run.
+
 **What is left.** With three copies the floor is 3.125 times the weights, so the goal's slope needs `copies=2` or more machines. The old weights must
 outlast an abort, and the sums the commit, because [the update comes before the commit](sharded-step.md). A machine with several slots also
 holds a partial sum for each of its subtrees, until its last slot has given that piece.
