@@ -21,4 +21,5 @@ def seed_or_die(*args):
 
 
 random.seed = seed_or_die
+sys.path.insert(0, os.path.dirname(sys.argv[0]))
 runpy.run_path(sys.argv[0], run_name="__main__")

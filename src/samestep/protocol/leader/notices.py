@@ -27,7 +27,7 @@ class Notices:
         yield from _about_entry(history, entry)
         yield from map(_turned_nan, history.checks.nans[self._nans :])
         if saved := [name for name in history.checks.saved if name not in self._saved]:
-            yield _about_saved(history, history.checks.saved if READ in saved else saved)
+            yield _about_saved(history, saved)
         self._saved.update(saved)
         if fresh := [name for name in history.checks.unsaved if name not in self._unsaved]:
             yield _about_unsaved(history, fresh)
@@ -37,6 +37,8 @@ class Notices:
 
 def _about_saved(history: History, names: list[str]) -> str:
     words = f"the program carries {listed(names)} from one pass to the next, outside `state`. "
+    if names == [READ]:  # The data has been named before.
+        words = "the program has data outside `state`. "
     if {COPY, READ}.isdisjoint(history.checks.saved):
         return (
             f"{words}Checkpoints hold such data, but a worker that is replaced while others live "
