@@ -42,7 +42,7 @@ class Supplier:
         self._kept: dict[int, Parcel] = {}  # By rising step.
         self._recent: deque[int] = deque()  # Those of its steps that another machine keeps longer.
         # Who waits for each step's commit. Those that wait for the state are listed under None.
-        self._askers: defaultdict[int | None, set[Machine]] = defaultdict(set)
+        self._askers: defaultdict[int | None, dict[Machine, None]] = defaultdict(dict)
         self.expected: set[int] = set()  # The agents that are going to ask for the state.
         self._chain: list[Machine] = []  # Those that share the last snapshot, in order,
         self._chain_step = 0  # and its step.
@@ -87,7 +87,7 @@ class Supplier:
         elif step < context.step:
             self._port.network.to_peer(fetch.sender, Gone(context.me.id, step))
         else:
-            self._askers[step].add(fetch.sender)
+            self._askers[step][fetch.sender] = None
 
     def donated(self, donation: Donation, state: Bytes) -> None:
         if askers := sorted(self._askers.pop(None, ()), key=lambda machine: machine.id):
@@ -113,7 +113,7 @@ class Supplier:
         if chain and machine not in chain and can_catch_up and is_moving:
             self._add_to_chain(machine)
         else:
-            self._askers[None].add(machine)
+            self._askers[None][machine] = None
             self._ask_for_state()
 
     def _add_to_chain(self, machine: Machine) -> None:
