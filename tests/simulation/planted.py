@@ -3,6 +3,7 @@
 import inspect
 import sys
 import textwrap
+from contextlib import ExitStack, contextmanager
 from unittest.mock import patch
 
 from samestep.protocol.consensus import lineage
@@ -229,8 +230,9 @@ LINK_BUGS = {
 }
 
 
+@contextmanager
 def plant(method, phrase, replacement):
-    """A context in which the method's source reads differently."""
+    """A context in which the method's source reads differently, also where it is imported."""
     method = method.fget if isinstance(method, property) else method
     source = textwrap.dedent(inspect.getsource(method))
     if source.count(phrase) != 1:
@@ -238,4 +240,9 @@ def plant(method, phrase, replacement):
     module, defined = sys.modules[method.__module__], {}
     exec(source.replace(phrase, replacement), vars(module), defined)
     owner = getattr(module, method.__qualname__.rpartition(".")[0], module)
-    return patch.object(owner, method.__name__, defined[method.__name__])
+    name = method.__name__
+    modules = (each for path, each in sys.modules.items() if path.startswith("samestep."))
+    with ExitStack() as stack:
+        for holder in {owner, *(each for each in modules if vars(each).get(name) is method)}:
+            stack.enter_context(patch.object(holder, name, defined[name]))
+        yield

@@ -12,7 +12,7 @@ from samestep.core.reduce.tree import cut
 from samestep.protocol.layout import slots_by_rank
 
 from .job import Job
-from .planted import ALONE_BUGS, plant
+from .planted import ALONE_BUGS, JOB_BUGS, plant
 from .roles import Disk
 from .world import Violation, World
 
@@ -119,6 +119,24 @@ def test_a_stop_in_a_replay_saves_a_state_from_which_the_job_resumes(cursor, sav
     assert (history.halt.code, [*history.checkpoints]) == (Exit.STOPPED, saved)
     assert world.run(10, lambda: history.halt is None)
     assert history.view.start == saved[1]
+
+
+def grow_the_ledger_while_a_checkpoint_awaits_its_proof():
+    job, agent = replaying(cursor=20, step=2)
+    world, history = job.world, job.referee.history
+    agent.after(0, agent.member.request_stop)
+    assert world.run(10, lambda: agent.member.context.step == 8)
+    assert (files(job), [*history.checkpoints]) == ([0, 3], [0])
+    leader_of(job).request_resize(1)
+    assert world.run(10, lambda: history.halt is not None)
+    assert files(job) == [*history.checkpoints] == [0, 3]
+
+
+def test_a_checkpoint_that_awaits_its_proof_is_not_pruned():
+    grow_the_ledger_while_a_checkpoint_awaits_its_proof()
+    bug = plant(*JOB_BUGS["a pending checkpoint is pruned"])
+    with bug, pytest.raises(Violation, match="step 3 was pruned as it was recorded"):
+        grow_the_ledger_while_a_checkpoint_awaits_its_proof()
 
 
 def test_a_stop_in_a_replay_saves_no_state_that_the_ledger_does_not_bear_out():

@@ -14,7 +14,8 @@ from samestep.protocol.member.blocks import assembly
 
 from .forks import inherit, unbroken
 from .job import Job, route_with_a_shared_folder
-from .world import World
+from .planted import FOLLOWER_BUGS, JOB_BUGS, plant
+from .world import Violation, World
 
 TIMEOUT_S = 1.0
 
@@ -145,6 +146,22 @@ def test_a_share_whose_read_hangs_goes_to_another_reader(monkeypatch):
     monkeypatch.setattr(state_transfer, "route", route_with_a_shared_folder)
     monkeypatch.setattr(assembly, "PART_BYTES", 256)
     test_a_checkpoint_read_that_hangs_gives_way_to_another_copy()
+
+
+def restart_a_worker_that_forgets():
+    job = job_at_step_three(machines=3, spares=0)
+    job.habits.forgets = "compute"
+    job.agents()[1].local_workers[0].crash()
+    assert job.world.run(20, job.ended)
+    assert (job.referee.ending.code, job.referee.history.cursor) == (Exit.NOT_REPRODUCIBLE, 3)
+
+
+@pytest.mark.parametrize("name", ["an unchecked proof", "a new worker needs no proof"])
+def test_nothing_is_committed_that_a_new_worker_gets_wrong(name):
+    restart_a_worker_that_forgets()
+    bug = plant(*(JOB_BUGS | FOLLOWER_BUGS)[name])
+    with bug, pytest.raises(Violation, match="step 3: wrong 'grad'"):
+        restart_a_worker_that_forgets()
 
 
 def test_a_disputed_steps_results_do_not_prove_the_next_worker_that_forgets():

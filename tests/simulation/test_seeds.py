@@ -69,6 +69,10 @@ MUST_HAPPEN = {
         *("replay from the origin", "state for a follower"),
     },
 }
+_CAUGHT_BY_STORIES = {
+    *("no confirm round", "a named checkpoint passes it by", "a pending checkpoint is pruned"),
+    *("an unchecked proof", "a new worker needs no proof"),
+}
 _QUICKLY_FOUND = {
     *("early rejoin", "an acknowledgement counted twice", "acknowledged before the sync"),
     *("no fence on frames", "no fence on votes", "a vote counted twice"),
@@ -161,7 +165,7 @@ def test_a_seed_replays_in_another_process():
             ("links", LINK_BUGS),
         ]
         for name, bug in bugs.items()
-        if name not in ("no confirm round", "a named checkpoint passes it by")  # See the stories.
+        if name not in _CAUGHT_BY_STORIES
     ],
 )
 def test_a_planted_bug_is_caught(scenario, bug, request, record_property):
