@@ -11,3 +11,7 @@ Three other searches were as long, and each was given up after about 80 seeds. T
 masked, and a story now catches each within a second. Two need a restored worker that computes other
 bits. For "a pending checkpoint is pruned", the ledger must grow in a replay, while a stop's
 checkpoint awaits its proof.
+
+Two more have stories, since 760 seeds caught neither. "The newest agent's options" needs a stray
+spare that outlives every member. "A piece changes while it is saved" needs a write that begins
+after the next update.

@@ -62,6 +62,22 @@ def test_a_spares_options_delete_nothing():
     assert files(job) == sorted(history.checkpoints)
 
 
+def leave_only_a_spare_with_other_options():
+    job = new_job(workers=(1, 1), machines=1, steps=10)
+    assert job.world.run(10, lambda: job.referee.history.cursor == 6)
+    spare, member = sorted(job.agents(), key=lambda x: x.member.context.place is not None)
+    spare.member.heartbeats.own_policy = replace(job.policy, keep_checkpoints=99)
+    member.die()
+    assert job.world.run(200, job.ended) and job.referee.ending.code is Exit.FINISHED
+
+
+def test_a_spare_that_outlives_every_member_keeps_the_ledgers_options():
+    leave_only_a_spare_with_other_options()
+    bug = plant(*JOB_BUGS["the newest agent's options"])
+    with bug, pytest.raises(Violation, match="a stray agent changed the options"):
+        leave_only_a_spare_with_other_options()
+
+
 def test_nothing_is_pruned_before_the_shared_history_has_released_it():
     job = new_job()
     job.keeper.lag_s = 2.0

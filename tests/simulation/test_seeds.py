@@ -72,6 +72,7 @@ MUST_HAPPEN = {
 _CAUGHT_BY_STORIES = {
     *("no confirm round", "a named checkpoint passes it by", "a pending checkpoint is pruned"),
     *("an unchecked proof", "a new worker needs no proof"),
+    *("the newest agent's options", "a piece changes while it is saved"),
 }
 _QUICKLY_FOUND = {
     *("early rejoin", "an acknowledgement counted twice", "acknowledged before the sync"),

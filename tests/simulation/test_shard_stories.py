@@ -7,7 +7,7 @@ from samestep.core.errors import Exit
 from samestep.protocol.member.shards.pieces import Pieces
 from samestep.protocol.member.shards.step import ShardedStep
 
-from .planted import plant
+from .planted import SHARD_BUGS, plant
 from .shards import LENGTHS, ShardedJob, with_pieces
 from .world import Violation, World
 
@@ -113,6 +113,24 @@ def test_a_last_copy_that_is_lost_in_a_save_comes_from_the_checkpoint_before(is_
         assert job.world.run(5, lambda: job.agents()[0].member.context.gathering)
         job.agents()[victim].die()
         assert replays(job) and job.referee.history.recent_views[1].start == 3
+
+
+def update_pieces_while_their_write_hangs():
+    job = begin(0, 1, copies=1)
+    (agent,), history = job.agents(), job.referee.history
+    agent.disk.hung_until = job.world.now + 1
+    job.ledger.leaders()[0].leader.term.checkpoint_schedule.hasten()
+    assert job.world.run(1, lambda: history.cursor == 7)
+    agent.local_workers[0].pause(2)
+    assert job.world.run(120, job.ended) and job.referee.ending.code is Exit.FINISHED
+    assert [*history.checkpoints] == [0, 3, 9]
+
+
+def test_a_slow_write_saves_the_pieces_of_its_own_step():
+    update_pieces_while_their_write_hangs()
+    bug = plant(*SHARD_BUGS["a piece changes while it is saved"])
+    with bug, pytest.raises(Violation, match="checkpoint 3 has a wrong piece"):
+        update_pieces_while_their_write_hangs()
 
 
 def lose_a_machine_in_a_step_with_no_update(seed):
