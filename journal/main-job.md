@@ -114,3 +114,17 @@ Three seconds of each lost machine are the time-out. In the rest a spare starts 
 eight workers and copies the state. About 45 s of the power loss are a replay of the 66 steps since
 the last checkpoint, so `--checkpoint-every` sets that cost. Steps were no slower after a fault than
 before it.
+
+## With encryption, results that are not copied, and blocks
+
+32862d7 and a07dd286 took turns on 32 idle cores. Each figure is one run's median step, in ms.
+
+| Work | 32862d7 | a07dd286 |
+| --- | --- | --- |
+| 4 KiB from 8 workers | 4.7, 5.4, 4.0 | 5.6, 5.3, 5.4 |
+| 64 MiB from 8 workers | 37.2, 34.0, 32.4 | 15.5, 15.4, 15.2 |
+| 4 agents of 1 worker | 130, 133, 134 | 43.4, 37.8, 38.8 |
+| 4 agents of 8 | 214, 208, 208 | 73.8, 68.7, 69.0 |
+
+The small step got worse, and most in its tail. Its p99 went from 12 to 19 ms to 19 to 23, and its steps an hour from 625,000 to 424,000.
+The searches for carried data are the likeliest cause, by a count of calls. That was not confirmed by time.

@@ -69,6 +69,9 @@ late would lose passes by that, so all still keep its results.
 `tests/simulation/test_block_stories.py` runs the same code on links that have a speed. Run once with 1,000 machines, 1 GiB took under 1.2 copies, and no
 machine had more than four peers.
 
+On 32 idle cores, 1 GiB reached 8 machines over links of 2,400 Mbit/s in 1.72, 1.70 and 1.68 copies' time. In turn with those, 32862d7 took 7.31, 6.70 and 6.64.
+The busiest machine sent 1.00 copies, for 4.01. So the goal of 1.3 is missed at that rate, and not through bytes. The other 2.5 s were not broken down.
+
 ## What is missed
 
 - **1.3 copies** was reached on real processes only with two machines.
