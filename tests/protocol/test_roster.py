@@ -138,3 +138,13 @@ def test_a_machine_that_was_only_busy_gets_twice_as_long_until_a_step_passes():
     hear(roster, A, B, now=400)
     roster.step_passed([A, B], replay=False)
     assert silence_s(400) == 10
+
+
+def test_a_resume_keeps_its_options_though_it_was_seated_beside_members_that_had_just_died():
+    recorded, asked = Policy(machines=5), Policy(machines=1)
+    for enlisted, expected in (False, asked), (True, recorded):
+        roster = Roster(0.0)
+        me = Machine(1, "a:1", 1, "a")
+        roster.hear(Heartbeat(me, asked, 1, (0, 0), 4, enlisted=enlisted), 0.0)
+        roster.choose_policy(recorded, members=range(1, 6))
+        assert roster.policy == expected

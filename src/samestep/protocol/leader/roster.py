@@ -75,13 +75,15 @@ class Roster:
         """Decides whose options are in force: the ledger's, or those that new agents ask for.
 
         The ledger's hold while any member lives. Otherwise new agents are resuming the job, and the
-        options that most of them were started with win.
+        options that most of them were started with win. One of those may have become a member
+        before the others' deaths were known, so a member with other options counts once enlisted.
         """
         self._last_asked = recorded.machines if recorded else 0
         asked = Counter(
             heartbeat.policy for heartbeat in self.heartbeats.values() if not heartbeat.enlisted
         )
-        if recorded and (not asked or any(agent in self.heartbeats for agent in members)):
+        live = (self.heartbeats[agent] for agent in members if agent in self.heartbeats)
+        if recorded and (not asked or any(x.enlisted or x.policy == recorded for x in live)):
             self.policy = recorded
         elif asked:
             self.policy = max(asked, key=lambda each: (asked[each], each.machines))

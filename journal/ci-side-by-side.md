@@ -1,0 +1,29 @@
+# Running CI's stages side by side
+
+## The problem
+
+CI took 45 to 50 minutes on 32 cores. Its stages ran one after another, and the slow tests ran 11 at a time. The goal is 20 minutes, with no test lost.
+
+## Where the time goes
+
+Our guess was that the slow tests mostly wait, so that more places would be enough. One run of 0.4.0's 5,385 tests on 40 workers, on a busy machine, says otherwise.
+Their times add up to 43,200 s, and they used 28,500 s of CPU time, of which the quick tests took 773 s. So 32 cores cannot do it in under 15 minutes, however the tests are placed.
+
+## What was done
+
+| Change | Why |
+| --- | --- |
+| The three stages run at once, each in its own copy of the tree | Each Python needs its own build of the C modules |
+| One gate for all stages lets a test start while 8% of the cores' time is idle | A fixed number of workers either leaves cores idle, or starves tests that have deadlines |
+| The longest tests start first, from `tests/scheduling/times.json` | The longest takes four minutes |
+| Workers share the runs without faults | Each worker computed the same reference again |
+| A planted bug's last catching seed goes first, from `seeds.json` | The searches took 1,680 s in one run. In another, four had not ended when all else had |
+| A launcher forks its first roles | That halves the CPU time of a short job |
+| A failure is printed as it comes | Otherwise its name is known only at the end |
+
+These came together, and with 1,200 new tests, so what each gains alone was not measured.
+
+## What can undo it
+
+A change to the protocol's messages makes every seed another run. A planted bug that few seeds catch can then hold CI up for longer than all other tests.
+After such a change, run all tests and then `python -m tests.scheduling renew`.
