@@ -52,3 +52,13 @@ No expected failure pins a seed. `test_a_seed_that_once_failed` does, and since 
 | `test_hosts_that_were_given_a_copy_of_a_run_keep_their_own_ledgers` | Not found. Its log was lost, and it passed in ten later runs, five of them on one core | None |
 
 The changes in this last table have had no second reader. Nor has this one: two programs of `test_train.py` keep a child's pid on a scratch object, so that whole checkpoints can still be compared.
+
+## A second reading
+
+It covered the changes after 995ef822, and those of the first reader. Three are looser:
+
+| Test | How |
+| --- | --- |
+| `tests/promises/check.py` | It accepts a neighbour's share in any replay, and does not check that a survivor waits |
+| The planted bug "a new worker needs no proof" | A story without `balance` catches it, in place of the seeds of `followers`. Four other bugs moved to stories too |
+| `test_below_its_minimum_the_job_waits` | It accepts either wording for two lost machines, since their time-outs race |
