@@ -62,3 +62,9 @@ It covered the changes after 995ef822, and those of the first reader. Three are 
 | `tests/promises/check.py` | It accepts a neighbour's share in any replay, and does not check that a survivor waits |
 | The planted bug "a new worker needs no proof" | A story without `balance` catches it, in place of the seeds of `followers`. Four other bugs moved to stories too |
 | `test_below_its_minimum_the_job_waits` | It accepts either wording for two lost machines, since their time-outs race |
+
+## The soak's count of threads
+
+The short soak failed once with equal bits and a sound ledger. An agent starts 24 data threads, once, at its first large sum, and the soak's vector is large only on
+two machines. Its ledger shows that size first in view 96 of 139, so the rise from 10 threads to 34 fell between the two quarters that are compared.
+The soak now visits that size before its first fault. Its slack, faults and seed are as before.

@@ -67,6 +67,7 @@ def soak(folder, faults, seed, floats):
         job.start().status(lambda status: status.committed_steps)
         job.start(POOL[-1])
         storm, elders = Storm(job, seed), [job.processes[name] for name in ELDERS]
+        storm.warm_up()
         while storm.fired.total() < faults or len(samples) < 4:
             storm.burst()
             samples.append(measure(job))

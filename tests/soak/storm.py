@@ -52,6 +52,15 @@ class Storm:
         before = self._job.until(self.tend).committed_steps
         self._job.until(lambda: (now := self.tend()) and now.committed_steps > before, "a commit")
 
+    def warm_up(self):
+        """An agent starts its fixed pool of data threads at its first large sum, which may need a
+        job of two machines. Later in the storm, that would look like a leak."""
+        for size in 2, self._status.machines:
+            self._job.resize(size)
+            at = self._job.until(lambda n=size: (x := self.tend()) and x.machines == n and x)
+            goal = at.committed_steps + 2
+            self._job.until(lambda n=goal: (x := self.tend()) and x.committed_steps >= n)
+
     def calm(self):
         self._job.until(lambda: self.tend() and not self._paused)
 
