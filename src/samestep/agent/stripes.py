@@ -75,7 +75,6 @@ class Stripes:
         self._planned: Counter[int] = Counter()  # This step's bytes so far, by agent id.
         self._shares: dict[int, float] = {}
         self._dealt: Counter[tuple[bool, int]] = Counter()
-        self._threads: set[int] = set()
 
     def reset(self, machines: int) -> None:
         """Closes every outgoing connection, and so drops all that has yet to be sent."""
@@ -141,14 +140,12 @@ class Stripes:
             self._fail(stripe, os.strerror(error) if error else "the connection was closed")
 
     def _deal(self, stripe: int, stripes: int, *, incoming: bool) -> int:
-        """Chooses the next thread in turn for a stripe, and starts that thread if it is new."""
-        self._dealt[incoming, stripe] += 1
-        thread = (stripe + stripes * self._dealt[incoming, stripe]) % THREADS
-        if thread not in self._threads:
-            self._threads.add(thread)
+        """Chooses the next thread in turn for a stripe. The first call starts them all."""
+        for thread in () if self._dealt else range(THREADS):
             arguments = self._engine, thread
             threading.Thread(target=_data_path.serve, args=arguments, daemon=True).start()
-        return thread
+        self._dealt[incoming, stripe] += 1
+        return (stripe + stripes * self._dealt[incoming, stripe]) % THREADS
 
     def _limit(self, stripe: _Stripe) -> None:
         share = self._shares.get(stripe.machine.id, _LEAST_SHARE_BYTES)
