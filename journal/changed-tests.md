@@ -67,4 +67,4 @@ It covered the changes after 995ef822, and those of the first reader. Three are 
 
 The short soak failed once with equal bits and a sound ledger. An agent starts 24 data threads, once, at its first large sum, and the soak's vector is large only on
 two machines. Its ledger shows that size first in view 96 of 139, so the rise from 10 threads to 34 fell between the two quarters that are compared.
-The soak now visits that size before its first fault. Its slack, faults and seed are as before.
+Seven of them also began one by one, as more connections were made, and now begin together. The soak visits that size before its first fault. Its slack, faults and seed are as before.

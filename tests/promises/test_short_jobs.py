@@ -95,3 +95,9 @@ def test_a_drift_whose_witnesses_are_all_killed_stops_the_job(tmp_path, workers,
     drift = plan("drift", workers, ("before the update", 9, "worker", 0))
     drift["strikes"] = [drift["strikes"][0] | {"rank": rank} for rank in range(0, workers, 2)]
     assert judge(tmp_path, drift | {"odd rank": 1, "ballast": ballast, "balance": balance}) == 4
+
+
+def test_a_checkpoint_from_just_before_any_data_was_carried_lacks_nothing(tmp_path):
+    job = plan("late generator", 1, ("before the update", 8, "worker", 0), turn=7)
+    job["strikes"].append(job["strikes"][0] | {"step": 16})
+    assert judge(tmp_path, job) == 0

@@ -95,6 +95,7 @@ class History:
         self.view: View | None = None
         self.step_in_view = 0  # How far the ledger shows the current view to have come.
         self.restored_at = 0  # The cursor when a view last began from no live state.
+        self.resumed_from: set[int] = set()  # The checkpoints that views have begun with.
         self.failed_pass: int | None = None  # As in `View`, until the job is known to be past it.
         self.slots = 0  # How many slots the next step to be committed has.
         self.chain = 0
@@ -280,6 +281,8 @@ class History:
                     self.failed_pass = entry.failed_pass
                 if entry.source is not StateSource.LIVE:
                     self.restored_at = self.cursor
+                    if entry.source is StateSource.CHECKPOINT:
+                        self.resumed_from.add(entry.start)
                 if self.resize and entry.policy and entry.policy.machines != self.resize.base:
                     self.resize = None  # Another `--machines` has replaced it.
                 wish = self.resize or entry.policy

@@ -55,7 +55,10 @@ def must_go_back(
 def check_restore(history: History, policy: Policy, findings: Findings) -> None:
     """Raises `MustHalt` if a worker could not get its data from the checkpoint."""
     whole_up_to = max(history.checks.untouched, history.origin)
-    names = [name for name, step in findings.lost.items() if step > whole_up_to]
+    # A worker cannot tell a checkpoint with nothing to carry from a live state. But the job has
+    # gone on from these, so they lacked nothing, or the user accepted that.
+    whole = history.resumed_from - {history.view.start if history.view else 0}
+    names = [x for x, step in findings.lost.items() if step > whole_up_to and step not in whole]
     if names and _is_guarded(policy):
         raise refusal(history, "the checkpoint cannot give it to this program", names)
 
