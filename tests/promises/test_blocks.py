@@ -98,3 +98,17 @@ def test_the_check_notices_blocks_that_went_with_the_checkpoint_that_wrote_them(
         if step < 12:
             path.unlink()
     assert any("of step 12 is missing" in each for each in job.broken_promises(12))
+
+
+def test_a_checkpoint_that_every_machine_has_found_damaged_goes_in_its_turn(shell):
+    job = Job(shell, "--machines", 1, "--until", 14)
+    job.command.ends_with(75)
+    own = [path for path, step in job.blocks().items() if step == 13]
+    own[0].write_bytes(bytes(own[0].stat().st_size))
+    job = Job(shell, "--machines", 1)
+    job.saves(8)
+    job.command.signal(signal.SIGTERM)
+    job.command.ends_with(75)
+    assert "is damaged" in job.command.err
+    assert 13 not in job.saved()
+    assert not own[0].exists()

@@ -67,6 +67,7 @@ class BackgroundDisk:
         self._thread = SerialThread("checkpoints")
         self._old_drafts: dict[Location, int] = {}  # Nobody is still writing these.
         self._leaving: set[tuple[int, int]] = set()
+        self._stuck: set[tuple[int, int]] = set()  # They could not be deleted.
         self._queued: list[SaveOrder] = []
         self._unput: dict[tuple[int, object], list[Bytes]] = {}  # The calls of `put` that wait.
         self._writer, self._saving_bytes = ShareWriter(), 0
@@ -253,9 +254,12 @@ class BackgroundDisk:
             self._loose = self._loose - {step for step, digest in fresh if digest == LOOSE}
             with suppress(DataError):
                 self._make_claims()
-                self._shelf.hidden = self._shelf.hidden | self._shelf.checkpoints.discard(
+                stay = self._shelf.checkpoints.discard(
                     fresh, job=self.job, needed=needed, shared=self._shared
                 )
+                # A damaged one is listed again once it is not needed, so that it is deleted too.
+                self._stuck |= stay
+                self._shelf.hidden = self._shelf.hidden & {*needed, *self._stuck} | stay
 
         if self.admitted and (fresh := set(files) - self._leaving):
             self._leaving |= fresh
