@@ -43,7 +43,7 @@ def save(folder, shared, job, step, discard=()):
         disk, saved = BackgroundDisk(loop, folder, shared), loop.create_future()
         try:
             disk.claim(job, spare=False)
-            disk.discard(discard, ())
+            disk.discard(discard, (), 1)
             disk.save(SaveOrder(1, step, STATE), saved.set_result)
             assert not (await saved).error
             return [at for at, _ in disk.files()]

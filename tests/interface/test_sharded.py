@@ -160,7 +160,6 @@ def test_a_fork_cannot_drop_the_sharded_state(shell):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="finished-job-keeps-lost-piece", raises=samestep.DataError)
 def test_a_finished_job_that_is_run_again_writes_a_lost_piece(shell):
     run(shell, "--checkpoint-dir", "shared", machines=1)
     shared = shell.folder / "shared"

@@ -323,7 +323,7 @@ class Disk:
 
         self.after(self.world.duration(0.3), finish)
 
-    def discard(self, files, _needed):
+    def discard(self, files, _needed, _before):
         for file in files:
             self._referee.discarded(file)
             self._keeper.discarded(file)

@@ -162,9 +162,10 @@ class ShardedWorker(Worker):
 
 
 class ShardDisk(BlockDisk):
-    def put(self, step, pieces, base, then):
+    def put(self, step, pieces, plan, then):
         def write(job):
-            blocks.extend(STORE.put(step, [[each] for each in pieces], job=job, base=base))
+            store = STORE.in_edition(plan.edition)
+            blocks.extend(store.put(step, [[each] for each in pieces], job=job, base=plan.base))
             return Saved(0, step, 0)
 
         blocks = []

@@ -151,11 +151,12 @@ class BlockDisk(roles.Disk):
         self.world.events["shares joined"] += 1
         self._write(join, partial(self._writer.join, STORE, join), then)
 
-    def discard(self, files, needed):
+    def discard(self, files, needed, before):
         def work():
             self._loose -= (orphans := {step for step, digest in fresh if digest == listing.LOOSE})
             self.world.events["loose blocks swept"] += len(orphans)
-            STORE.discard(fresh, job=self.job, needed=needed, shared=self.is_shared and FOLDER)
+            shared = self.is_shared and FOLDER
+            STORE.discard(fresh, job=self.job, needed=needed, shared=shared, before=before)
 
         if fresh := set(files) - self._leaving:
             for file in sorted(fresh):

@@ -23,7 +23,7 @@ from samestep.core.entries import Policy, Run
 from samestep.core.errors import DataError
 from samestep.core.listing import LOOSE, Listing
 from samestep.core.messages.agents import ExitOrder
-from samestep.core.messages.saving import Join, Saved
+from samestep.core.messages.saving import Join, Saved, SavePlan
 from samestep.protocol.ports import SaveOrder
 from samestep.protocol.unsaved import write_limit_s
 from samestep.state.checkpoint_file import cut, is_saved_as
@@ -165,7 +165,7 @@ class BackgroundDisk:
         self,
         step: int,
         pieces: list[Bytes],
-        base: tuple[int, int] | None,
+        plan: SavePlan,
         then: Callable[[tuple[Block, ...], str], None],
     ) -> None:
         """Like `save`, it displaces what waits for another step."""
@@ -179,7 +179,8 @@ class BackgroundDisk:
                 raise DataError("a later checkpoint displaced it")
             self._make_claims()
             self._sweeps = True
-            blocks.extend(self._shelf.checkpoints.put(step, parts, job=self.job, base=base))
+            store = self._shelf.checkpoints.in_edition(plan.edition)
+            blocks.extend(store.put(step, parts, job=self.job, base=plan.base))
             return Saved(0, step, 0)
 
         self._saving_bytes = sum(len(each) for call in list(self._unput.values()) for each in call)
@@ -249,13 +250,15 @@ class BackgroundDisk:
     def loose(self) -> Sequence[int]:
         return sorted(step for step in self._loose if (step, LOOSE) not in self._leaving)
 
-    def discard(self, files: Sequence[tuple[int, int]], needed: Sequence[tuple[int, int]]) -> None:
+    def discard(
+        self, files: Sequence[tuple[int, int]], needed: Sequence[tuple[int, int]], before: int
+    ) -> None:
         def work() -> None:
             self._loose = self._loose - {step for step, digest in fresh if digest == LOOSE}
             with suppress(DataError):
                 self._make_claims()
                 stay = self._shelf.checkpoints.discard(
-                    fresh, job=self.job, needed=needed, shared=self._shared
+                    fresh, job=self.job, needed=needed, shared=self._shared, before=before
                 )
                 # A damaged one is listed again once it is not needed, so that it is deleted too.
                 self._stuck |= stay

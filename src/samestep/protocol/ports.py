@@ -13,7 +13,7 @@ from samestep.core.entries import Entry, Machine, Run, View
 from samestep.core.listing import ALL, Listing
 from samestep.core.messages.agents import Directive, ExitOrder, FromLeader, ToLeader
 from samestep.core.messages.peers import FromPeer
-from samestep.core.messages.saving import Join, Saved
+from samestep.core.messages.saving import Join, Saved, SavePlan
 from samestep.core.messages.workers import ToWorker
 from samestep.core.reduce.combine import Bytes
 from samestep.protocol.member.plans import Parts, Plan
@@ -143,6 +143,7 @@ class SaveOrder(NamedTuple):
     base: tuple[int, int] | None = None  # See `SavePlan`.
     pieces: Mapping[int, Block] = {}  # By number, those of a sharded state that it has `put`.
     piece_count: int = 0
+    edition: int = 0  # See `SavePlan`.
 
 
 class Disk(Protocol):
@@ -199,7 +200,7 @@ class Disk(Protocol):
         self,
         step: int,
         pieces: list[Bytes],
-        base: tuple[int, int] | None,
+        plan: SavePlan,
         then: Callable[[tuple[Block, ...], str], None],
     ) -> None:
         """Stores blocks for a later `save`. `then` gets their names, or an error."""
@@ -216,10 +217,13 @@ class Disk(Protocol):
     def loose(self) -> Sequence[int]:
         """See `Heartbeat`."""
 
-    def discard(self, files: Sequence[tuple[int, int]], needed: Sequence[tuple[int, int]]) -> None:
+    def discard(
+        self, files: Sequence[tuple[int, int]], needed: Sequence[tuple[int, int]], before: int
+    ) -> None:
         """Deletes these checkpoints, and those of their steps' blocks that no other names.
 
-        It may be asked again until `files` and `loose` no longer list them.
+        It spares files of edition `before` or later. It may be asked again until
+        `files` and `loose` no longer list them.
         """
 
 

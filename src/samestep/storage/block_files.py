@@ -2,7 +2,8 @@
 
 A file is named by its bytes, and also by the job and the step that wrote it. Readers take any file
 with the right bytes. The step is for deleting: an order to delete what one step wrote, however late
-it is carried out, cannot hit the same bytes that another step has written since.
+it is carried out, cannot hit the same bytes that another step has written since. The *edition* does
+the same for a replay that writes one step again. See `protocol.leader.checkpoint_schedule`.
 """
 
 import re
@@ -25,7 +26,12 @@ from samestep.system.paths import Location
 BLOCKS = "blocks"
 FOLDER_THREADS, STORE_THREADS = 4, 8
 _COPIES = 2  # Of a block that checkpoints share. One bad file must not cost them all.
-_NAME = re.compile(r"([0-9a-f]{32})\.(\d+)\.([0-9a-f]{16})(\..+\.draft)?")
+EDITION = r"(?:\.r(\d+))?"
+_NAME = re.compile(rf"([0-9a-f]{{32}})\.(\d+)\.([0-9a-f]{{16}}){EDITION}(\..+\.draft)?")
+
+
+def edition_mark(edition: int) -> str:
+    return f".r{edition}" if edition else ""
 
 
 class BlockFile(NamedTuple):
@@ -33,22 +39,25 @@ class BlockFile(NamedTuple):
     job: int
     digest: bytes
     path: Location
+    edition: int
 
 
 class BlockFiles:
-    def __init__(self, folder: Location, traffic: Traffic) -> None:
-        self.folder, self._traffic = folder / BLOCKS, traffic
+    def __init__(self, folder: Location, traffic: Traffic, edition: int = 0) -> None:
+        self.folder, self._traffic, self._edition = folder / BLOCKS, traffic, edition
         self.threads = FOLDER_THREADS if isinstance(folder, Path) else STORE_THREADS
 
     def path(self, block: Block, step: int, job: int) -> Location:
-        return self.folder / f"{block.digest.hex()}.{step}.{job:016x}"
+        return self.folder / f"{block.digest.hex()}.{step}.{job:016x}{edition_mark(self._edition)}"
 
     def all(self, *, drafts: bool = False) -> list[BlockFile]:
         names = sorted(path.name for path in files_in(self.folder))
         return [
-            BlockFile(int(x[2]), int(x[3], 16), bytes.fromhex(x[1]), self.folder / x[0])
+            BlockFile(
+                int(x[2]), int(x[3], 16), bytes.fromhex(x[1]), self.folder / x[0], int(x[4] or 0)
+            )
             for x in map(_NAME.fullmatch, names)
-            if x and bool(x[4]) == drafts
+            if x and bool(x[5]) == drafts
         ]
 
     def read(self, path: Location, block: Block, into: Bytes) -> bool:
@@ -68,7 +77,8 @@ class BlockFiles:
 
         Meanwhile nobody deletes a file of the blocks in `kept` that is from a step up to `kept_at`.
         """
-        copies = by_digest(x for x in (self.all() if kept else ()) if x.job == job)
+        copies = by_digest(x for x in (self.all() if kept or self._edition else ()) if x.job == job)
+        superseded: list[BlockFile] = []  # They may be damaged, which is why a replay has come.
 
         def put_one(pieces: Sequence[Bytes]) -> Block:
             data = pieces[0] if len(pieces) == 1 else np.concatenate(pieces)
@@ -76,6 +86,8 @@ class BlockFiles:
             older = [each.path for each in copies.get(block.digest, ()) if each.step <= kept_at]
             if block not in kept or len(older) < _COPIES:
                 self.write(self.path(block, step, job), data)
+                same = (each for each in copies.get(block.digest, ()) if each.step == step)
+                superseded.extend([each for each in same if each.edition < self._edition])
             elif not self._is_sound(path := older[digest_of(step) % len(older)], block):
                 self.write(path, data)  # This mends the earlier checkpoints too.
             return block
@@ -83,6 +95,7 @@ class BlockFiles:
         blocks = tuple(in_threads(put_one, parts, self.threads))
         if blocks:
             self.sync()
+        self.remove(superseded)
         return blocks
 
     def write(self, path: Location, data: Bytes) -> None:

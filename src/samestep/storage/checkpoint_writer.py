@@ -17,6 +17,7 @@ class ShareWriter:
     def save(self, store: Checkpoints, order: SaveOrder, cut: Cut, *, job: int) -> Saved:
         """Writes the share, and the checkpoint's own file too if the share is all there is."""
         self._waiting, request = None, (order.view, order.step)
+        store = store.in_edition(order.edition)
         if cut.whole and not order.piece_count:
             return Saved(*request, store.save(order.step, *cut.whole, job=job))
         parts = [[each] for each in cut.tensors]
@@ -43,6 +44,7 @@ class ShareWriter:
         if waiting is None or (waiting[0].view, waiting[0].step) != (join.view, join.step):
             raise DataError("a later checkpoint displaced it")
         order, cut = waiting
+        store = store.in_edition(order.edition)
         own = store.put(join.step, [*cut.head, *cut.carried], job=job, base=order.base)
         listing = Listing(own[: len(cut.head)] + join.tensors, own[len(cut.head) :], join.pieces)
         return Saved(join.view, join.step, store.publish(join.step, listing, job=job))

@@ -9,6 +9,7 @@ import re
 from collections.abc import Callable, Collection, Sequence
 from contextlib import suppress
 from functools import partial
+from math import inf
 from pathlib import Path
 
 import numpy as np
@@ -19,7 +20,7 @@ from samestep.core.listing import LOOSE, Listing, is_listing, listing_in
 from samestep.core.reduce.combine import Bytes
 from samestep.protocol.retention import File
 from samestep.state.safetensors_file import METADATA
-from samestep.storage.block_files import BLOCKS, BlockFile, BlockFiles
+from samestep.storage.block_files import BLOCKS, EDITION, BlockFile, BlockFiles, edition_mark
 from samestep.storage.checkpoint_reader import (
     CheckpointFile,
     CheckpointReader,
@@ -35,7 +36,9 @@ FOLDER = "checkpoints"
 """Where checkpoints lie inside an agent's own folder."""
 
 # Version 0.2 put no job's id in a name, and put `.fork` in that of a fork's first checkpoint.
-_NAME = re.compile(r"step-(\d+)-([0-9a-f]{16})(?:\.([0-9a-f]{16})|\.fork)?\.safetensors")
+_NAME = re.compile(
+    rf"step-(\d+)-([0-9a-f]{{16}})(?:\.([0-9a-f]{{16}})|\.fork)?{EDITION}\.safetensors"
+)
 
 
 class _NotWritten(Exception):
@@ -48,8 +51,14 @@ class Checkpoints:
     A folder that is missing is empty, and any other error of a listing raises `Unreadable`.
     """
 
-    def __init__(self, folders: Sequence[Location], traffic: Traffic | None = None) -> None:
-        self.folders, self.traffic = folders, traffic or Traffic()
+    def __init__(
+        self, folders: Sequence[Location], traffic: Traffic | None = None, edition: int = 0
+    ) -> None:
+        self.folders, self.traffic, self._edition = folders, traffic or Traffic(), edition
+
+    def in_edition(self, edition: int) -> "Checkpoints":
+        """The same folders, for writing files of that edition. See `SavePlan`."""
+        return Checkpoints(self.folders, self.traffic, edition)
 
     def paths(self) -> dict[File, list[Location]]:
         """The copies of each checkpoint, by step and digest."""
@@ -104,9 +113,13 @@ class Checkpoints:
 
     def save(self, step: int, *parts: Bytes, job: int) -> int:
         digest = checksum_of_parts(parts)
-        path = self._path((step, digest), job)
+        path = self._path((step, digest), job, self._edition)
         with trying_to(f"write {path}"):
             write_durably(path, *(part.data for part in parts))
+        for older in self._first.paths().get((step, digest), ()) if self._edition else ():
+            if _is_of(name := _name(older), job) and _edition(name) < self._edition:
+                with suppress(OSError):  # It may be damaged, which is why a replay has come.
+                    older.unlink()
         return digest
 
     def put(
@@ -116,7 +129,8 @@ class Checkpoints:
         kept: Collection[Block] = ()
         if base and parts:
             assert base[0] < step
-            kept = self._named_by(self._path(base, job), base) or ()
+            paths = self._first.paths().get(base, [self._path(base, job)])
+            kept = self._named_by(paths[-1], base) or ()
         return self._blocks.put(
             parts, step=step, job=job, kept=kept, kept_at=base[0] if base else 0
         )
@@ -129,7 +143,7 @@ class Checkpoints:
 
     def only_in_later_folders(self, *, job: int) -> list[File]:
         """This job's checkpoints that the first folder lacks."""
-        first = Checkpoints(self.folders[:1]).paths()
+        first = self._first.paths()
         matches = (_NAME.fullmatch(path.name) for path in Checkpoints(self.folders[1:])._listing())
         return sorted({_key(each) for each in matches if each and _is_of(each, job)} - first.keys())
 
@@ -187,18 +201,26 @@ class Checkpoints:
         job: int,
         needed: Collection[File] = (),
         shared: Location | None = None,
+        before: float = inf,
     ) -> set[File]:
         """Removes these checkpoints, unless they are another job's. Returns those that stay.
 
         The blocks that their steps wrote go too, unless a checkpoint that is there, or one of the
-        `needed`, may name them. The folder `shared` is meant to have all of those.
+        `needed`, may name them. The folder `shared` is meant to have all of those. Files of edition
+        `before` or later are not meant at all.
         """
+
+        def meant(store: Checkpoints) -> list[Location]:
+            paths = (
+                each for file, copies in store.paths().items() if file in files for each in copies
+            )
+            return [each for each in paths if _edition(_name(each)) < before]
+
         for folder in self.folders:
             here = Checkpoints([folder], self.traffic)
             steps = {step for step, digest in files if digest == LOOSE}
-            for path in here._listing():
-                match = _NAME.fullmatch(path.name)
-                if match and _key(match) in files and _is_of(match, job):
+            for path in meant(here):
+                if _is_of(match := _name(path), job):
                     try:
                         path.unlink(missing_ok=True)
                         steps.add(int(match[1]))
@@ -206,8 +228,9 @@ class Checkpoints:
                         log.warning("cannot delete the old checkpoint %s: %s", path, error.strerror)
             if steps:
                 written = [x for x in here._blocks.all() if x.job == job and x.step in steps]
+                written = [each for each in written if each.edition < before]
                 here._blocks.remove(here._unnamed(written, needed, has_all=folder == shared))
-        return self.paths().keys() & files
+        return {_key(_name(path)) for path in meant(self)}
 
     def loose(self, *, job: int) -> set[int]:
         """The steps that wrote blocks which no checkpoint names, or none as yet."""
@@ -250,7 +273,11 @@ class Checkpoints:
 
     @property
     def _blocks(self) -> BlockFiles:
-        return BlockFiles(self.folders[0], self.traffic)
+        return BlockFiles(self.folders[0], self.traffic, self._edition)
+
+    @property
+    def _first(self) -> "Checkpoints":
+        return Checkpoints(self.folders[:1])
 
     def _named_by(self, path: Location, file: File) -> set[Block] | None:
         """The block files that a checkpoint needs, or None if that cannot be told."""
@@ -273,8 +300,9 @@ class Checkpoints:
         step, job = int(name[1]), int(name[3] or "0", 16)
         return CheckpointReader(found, holder, folders, self.traffic, step=step, job=job)
 
-    def _path(self, file: File, job: int) -> Location:
-        return self.folders[0] / f"step-{file[0]:09d}-{file[1]:016x}.{job:016x}.safetensors"
+    def _path(self, file: File, job: int, edition: int = 0) -> Location:
+        name = f"step-{file[0]:09d}-{file[1]:016x}.{job:016x}{edition_mark(edition)}"
+        return self.folders[0] / f"{name}.safetensors"
 
     def _absent(self, step: int) -> str:
         return f"there is no checkpoint of step {step} in {self.folders[0]}"
@@ -291,6 +319,10 @@ def _name(path: Location) -> re.Match[str]:
 
 def _is_of(name: re.Match[str], job: int) -> bool:
     return name[3] in (None, f"{job:016x}")
+
+
+def _edition(name: re.Match[str]) -> int:
+    return int(name[4] or 0)
 
 
 def _key(name: re.Match[str]) -> File:

@@ -105,6 +105,7 @@ class HeartbeatReply(Record, frozen=True, tag=True):
     invitation: tuple[int, int] | None = None
     needed: tuple[tuple[int, int], ...] = ()  # With `discard`, the checkpoints whose blocks stay.
     join: Join | None = None
+    before: int = 0  # With `discard`, the first edition that is not meant. See `SavePlan`.
 
 
 class Busy(Record, frozen=True, tag=True):

@@ -7,6 +7,7 @@ from samestep.core.entries import Record
 class SavePlan(Record, frozen=True):
     split: bool = False  # Machines that have the shared folder each write a share.
     base: tuple[int, int] | None = None  # An earlier checkpoint, whose blocks will stay.
+    edition: int = 0  # In a replay, it puts the files' names beyond any earlier order to delete.
 
 
 class Share(Record, frozen=True):

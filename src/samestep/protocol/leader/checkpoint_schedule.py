@@ -11,6 +11,10 @@ listed. Otherwise the file may be that of another run, which has taken the share
 
 The blocks that a step has written go on the same proof, unless a needed checkpoint names them. A
 new checkpoint takes blocks only from its *base*, which is needed until that checkpoint counts.
+
+An order to delete may be carried out however late, so no name that it covers is ever written again.
+It concerns only steps whose commit every copy has, and a replay that saves such a step puts an
+*edition* in the files' names: the ledger's length. An order covers only the editions before it.
 """
 
 from collections.abc import Container, Mapping
@@ -78,9 +82,10 @@ class CheckpointSchedule:
         self._draft = None if step else Checkpoint(0, 0, date)
         self._asked, self._written, self._answered_at = None, None, {}
         self._confirmed, self._carried = not step, False
-        kept = self._history.retention.kept
+        history, kept = self._history, self._history.retention.kept
+        edition = history.length if 0 < step < history.cursor else 0
         base = max(((at, each.digest) for at, each in kept.items() if at < step), default=None)
-        self.plan, self.joining = SavePlan(not self._unsplit, base), Joining(date)
+        self.plan, self.joining = SavePlan(not self._unsplit, base, edition), Joining(date)
 
     def insist(
         self,
@@ -155,6 +160,7 @@ class CheckpointSchedule:
             for file, length in listed_at.items()
             if length < entries
             and 0 < file[0] < step
+            and self._history.commits.index_of(file[0]) < entries
             and file[0] not in unrecorded
             and file != self.plan.base
             and not self._history.retention.needs(file, entries=entries)

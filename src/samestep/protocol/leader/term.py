@@ -136,7 +136,7 @@ class Term:
         agent = heartbeat.machine.id
         invitation, join = self.invitations.open.get(agent), schedule.join_for(agent)
         self.port.send(
-            agent, HeartbeatReply(self.directive, view, unwanted, invitation, needed, join)
+            agent, HeartbeatReply(self.directive, view, unwanted, invitation, needed, join, entries)
         )
 
     def send_away(self, agents: tuple[int, ...]) -> None:

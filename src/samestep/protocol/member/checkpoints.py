@@ -10,7 +10,7 @@ from functools import partial
 
 from samestep.core.entries import StateSource, View
 from samestep.core.listing import ALL
-from samestep.core.messages.saving import Join, Saved
+from samestep.core.messages.saving import Join, Saved, SavePlan
 from samestep.core.messages.workers import GiveShare, ShareGiven
 from samestep.core.reduce.combine import Bytes
 from samestep.protocol.layout import among_contributors, checkpoint_sharers, checkpoint_writers
@@ -20,7 +20,6 @@ from samestep.protocol.member.heartbeats import Heartbeats
 from samestep.protocol.member.shards.saving import PieceSaving, share_of_pieces
 from samestep.protocol.member.state_transfer import StateTransfer
 from samestep.protocol.ports import Gathered, SaveOrder
-from samestep.protocol.retention import File
 
 SAVES_SOON_S = 20.0  # This long before a checkpoint is due, a worker gets the memory for it ready.
 
@@ -30,7 +29,7 @@ class _Request:
     view: int
     step: int
     share: tuple[int, int]
-    base: File | None
+    plan: SavePlan
     is_writer: bool
     state: Bytes | None = None
     gathered: Gathered | None = None
@@ -43,7 +42,7 @@ class CheckpointWriter:
     def __init__(self, context: Context, heartbeats: Heartbeats, moved: Callable[[], None]) -> None:
         """`moved` is called when a piece has come or has been written."""
         self._context, self._heartbeats, self._moved = context, heartbeats, moved
-        self._latest = _Request(-1, 0, ALL, None, is_writer=False, is_saving=True)
+        self._latest = _Request(-1, 0, ALL, SavePlan(), is_writer=False, is_saving=True)
         self._latest_at = context.port.now()
 
     def saves_soon(self, view: View) -> int:
@@ -64,7 +63,7 @@ class CheckpointWriter:
         following, plan = context.directive.following, context.directive.plan
         working = among_contributors(view, following)
         share, is_writer = self._share(working, split=plan.split), me in checkpoint_writers(working)
-        request = _Request(view.number, step, share or ALL, plan.base, is_writer)
+        request = _Request(view.number, step, share or ALL, plan, is_writer)
         self._latest, self._latest_at = request, port.now()
         if is_writer and not step:  # Nothing is carried yet, and a fresh state is compared with it.
             request.gathered = Gathered()
@@ -137,7 +136,13 @@ class CheckpointWriter:
         if request.state is None or (request.is_writer and request.gathered is None):
             return
         order = SaveOrder(
-            request.view, request.step, request.state, request.gathered, request.share, request.base
+            request.view,
+            request.step,
+            request.state,
+            request.gathered,
+            request.share,
+            request.plan.base,
+            edition=request.plan.edition,
         )
         if (pieces := request.pieces) is not None:
             if not pieces.is_done:

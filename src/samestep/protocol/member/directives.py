@@ -40,7 +40,7 @@ class Directives:
             case HeartbeatReply():
                 self._hear(message.directive, message.view, relay=False)
                 if message.discard and self._has_served and message.directive == context.directive:
-                    self._port.disk.discard(message.discard, message.needed)
+                    self._port.disk.discard(message.discard, message.needed, message.before)
                 if message.join:
                     self._steps.checkpoints.join(message.join)
                 if context.place is None and message.directive == context.directive:

@@ -110,7 +110,7 @@ class Steps:
         # A view that restores its workers may record another program, whose limit or `balance`
         # changes the directive. No attempt is made until that is settled.
         is_settled = directive.admit or view.source is StateSource.LIVE
-        if context.place is not None and directive.slots and is_settled:
+        if context.place is not None and directive.slots and is_settled and not self._checks_pieces:
             self._run(view, context.place)
         self.advance_pieces()
         self.peers.retry_early()
@@ -120,7 +120,8 @@ class Steps:
     def advance_pieces(self) -> None:
         """Call when a piece of sharded state has come, or a worker is done with one."""
         context, heartbeats = self._context, self._heartbeats
-        is_over = context.directive.action in (Action.WAIT, Action.FINISH) or heartbeats.failure
+        is_over = context.directive.action is Action.WAIT or heartbeats.failure
+        is_over = is_over or (context.directive.action is Action.FINISH and not self._is_restored)
         if context.view is None or context.pieces.placement is None or is_over:
             return
         if context.moves is None:
@@ -132,11 +133,24 @@ class Steps:
                 context.transfer.release()  # The new weights need its room.
             context.attempt.try_vote()
 
+    @property
+    def _is_restored(self) -> bool:
+        view, step = self._context.view, self._context.step
+        return view is not None and view.source is StateSource.CHECKPOINT and step == view.start > 0
+
+    @property
+    def _checks_pieces(self) -> bool:
+        """A finished job that is run again ends only once it has read all its last checkpoint."""
+        finishes = self._context.directive.action is Action.FINISH
+        return finishes and self._is_restored and not self._context.pieces.is_complete
+
     def _moves(self, view: View) -> Moves:
         def changed(trouble: str) -> None:
             context.note_progress()
             if trouble:
                 self._heartbeats.abort(trouble)
+            elif context.attempt is None:
+                self.advance()
             else:
                 self.advance_pieces()
 

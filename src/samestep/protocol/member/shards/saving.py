@@ -9,6 +9,8 @@ from collections import deque
 from collections.abc import Callable, Sequence
 from functools import partial
 
+from msgspec.structs import replace
+
 from samestep.core.blocks import Block
 from samestep.core.entries import Placement, View
 from samestep.core.messages.blocks import Label
@@ -49,7 +51,7 @@ class PieceSaving:
         self._own = context.pieces.owners.keys() & wanted
         self._foreign = deque(piece for piece in wanted if piece not in self._own)
         self._fetching = self._writing = 0
-        self._moved = moved
+        self._moved, self._plan = moved, context.directive.plan
         self._moved_at, self._is_over = context.port.now(), not wanted
 
     @property
@@ -106,8 +108,8 @@ class PieceSaving:
         for held in pinned:
             held.readers += 1
         self._writing, self._moved_at = self._writing + 1, context.port.now()
-        base = context.directive.plan.base if pinned else None
-        context.port.disk.put(self._step, list(pieces.values()), base, written)
+        plan = self._plan if pinned else replace(self._plan, base=None)
+        context.port.disk.put(self._step, list(pieces.values()), plan, written)
 
     def _end(self, error: str) -> None:
         if not self._is_over:
