@@ -41,7 +41,7 @@ clocks. So a file's name also has the step that wrote it, and an order to delete
 - The order lists the needed checkpoints. The agent opens them by name, as a file server's list may be stale. One that it cannot read protects all blocks up to its step.
 - Steps with blocks that no listing names are reported like files, and go in the same way.
 
-What is left is as before: a late order can hit a replay that writes the very same step again. Orphans of step 0, and those of a run's last
+A late order could still hit a replay that wrote the very same step again, until [editions](bugs/late-delete-hits-replay.md). Orphans of step 0, and those of a run's last
 moments until its next checkpoint, stay. So do the blocks of a kept checkpoint whose listing was deleted by hand.
 
 With one file for a frozen block, one flipped bit would cost every checkpoint of a stopped job, where it used to cost one. So it is written twice in all.

@@ -33,7 +33,7 @@ replay, where it used to be spared only while the job stood at its step.
 
 An order to delete can wait in a paused agent. If a replay writes that same step again meanwhile, into
 a shared folder, the late agent deletes the new file. That takes a step which was released, so it
-costs a longer replay or another `--until`, and never a name.
+costs a longer replay or another `--until`, and never a name. That was [mended later](bugs/late-delete-hits-replay.md).
 
 ## The check
 
