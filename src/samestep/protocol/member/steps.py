@@ -120,8 +120,8 @@ class Steps:
     def advance_pieces(self) -> None:
         """Call when a piece of sharded state has come, or a worker is done with one."""
         context, heartbeats = self._context, self._heartbeats
-        is_over = context.directive.action is Action.WAIT or heartbeats.failure
-        is_over = is_over or (context.directive.action is Action.FINISH and not self._is_restored)
+        is_over = context.directive.action is Action.WAIT or heartbeats.failure is not None
+        is_over |= context.directive.action is Action.FINISH and not self._is_restored
         if context.view is None or context.pieces.placement is None or is_over:
             return
         if context.moves is None:
