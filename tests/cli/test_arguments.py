@@ -13,6 +13,7 @@ from samestep.core.errors import UsageError
 from samestep.launcher.hosts import expand, own_place
 
 SECRET = "--secret-file secret"
+POOL = "--dir run --pool 1-2 --checkpoint-dir shared"
 
 
 @pytest.mark.parametrize(
@@ -45,6 +46,17 @@ SECRET = "--secret-file secret"
         ("fork run --at 0 --dir hdfs:///fork", "is a URL"),
         ("timeline --dir run -o s3://bucket/trace", "is a URL"),
         ("index job.py s3://bucket/data", "is a URL"),
+        ("launch --dir run job.py", "--hosts, or give --pool"),
+        ("launch --dir run --hosts a --coordinators a:1 job.py", "their number"),
+        ("launch --dir run --pool 1-2 --coordinators a:1 job.py", "needs --checkpoint-dir"),
+        ("launch --dir run --pool 3-2 --checkpoint-dir s job.py", "such as 8-32"),
+        ("launch --dir run --pool 0-2 --checkpoint-dir s job.py", "such as 8-32"),
+        ("launch --dir run --pool 2 --checkpoint-dir s job.py", "such as 8-32"),
+        (f"launch {POOL} --hosts a job.py", "--pool replaces --hosts"),
+        (f"launch {POOL} --spares 1 job.py", "--pool replaces --spares"),
+        (f"run {POOL} --min-machines 1 job.py", "--pool replaces --min-machines"),
+        (f"run {POOL} --machines 1 job.py", "--pool replaces --machines"),
+        (f"agent {POOL} --coordinators a:1 --machines 2 job.py", "--pool replaces --machines"),
         ("status", "either --dir or --coordinators"),
         ("status --dir run", "holds no run"),
         ("stop --dir run", "holds no run"),

@@ -148,3 +148,17 @@ def test_a_resume_keeps_its_options_though_it_was_seated_beside_members_that_had
         roster.hear(Heartbeat(me, asked, 1, (0, 0), 4, enlisted=enlisted), 0.0)
         roster.choose_policy(recorded, members=range(1, 6))
         assert roster.policy == expected
+
+
+def test_machines_that_are_long_gone_are_not_remembered():
+    roster, sizes = Roster(0.0, Policy(2, 1, pool=True)), []
+    for number in range(1, 400):
+        now, machine = 60.0 * number, Machine(number, f"m{number}:1", 1, f"m{number}")
+        roster.expect(number, now)
+        roster.expect(-number, now)  # It is never heard.
+        hear(roster, machine, now=now)
+        roster.note_slow([number])
+        sizes.append(sum(len(x) for x in vars(roster).values() if isinstance(x, dict | set)))
+        roster.step_passed([machine], replay=False)
+    assert len(roster.known) <= 12 and sizes[-1] == sizes[50]
+    assert roster.lost(Machine(1, "m1:1", 1, "m1"))

@@ -25,6 +25,10 @@ _ANNOTATIONS: dict[str, object] = {
     "min_machines": Annotated[
         int | None, Option(min=1, help="Shrink as far as this when machines are lost.")
     ],
+    "pool": Annotated[
+        str | None,
+        Option(metavar="LEAST-MOST", help="Run on machines that come and go, such as 8-32."),
+    ],
     "deadline": Annotated[
         float, Option(metavar="SECONDS", help="How far a rank may lag the others.")
     ],

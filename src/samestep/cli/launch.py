@@ -3,37 +3,62 @@
 from pathlib import Path
 from typing import Annotated
 
-from typer import Option
+from typer import Context, Option
 
 from samestep.cli.agent_options import takes_agent_options
 from samestep.cli.options import SecretFile
+from samestep.core.errors import UsageError
 from samestep.launcher.cluster import run_one_machine
 from samestep.launcher.hosts import expand, own_place
 from samestep.launcher.options import AgentOptions
+from samestep.launcher.pool import join_pool
+from samestep.transport.access import split_addresses
 
 
 @takes_agent_options
 def launch(
     options: AgentOptions,
+    context: Context,
     folder: Annotated[Path, Option("--dir", help="A folder for the job, best on a local disk.")],
     hosts: Annotated[
-        str,
+        str | None,
         Option(
             envvar=["SLURM_STEP_NODELIST", "SLURM_JOB_NODELIST"],
             help="Every machine, in the same order everywhere: a,b,c or node\\[01-64].",
         ),
-    ],
+    ] = None,
     host: Annotated[
-        str | None, Option(help="Which of them this is.", show_default="by name or address")
+        str | None,
+        Option(help="This machine's name or address.", show_default="found by itself"),
     ] = None,
     spares: Annotated[int, Option(min=0, help="How many of the hosts are in reserve.")] = 0,
-    coordinators: Annotated[int, Option(help="1, 3 or 5.")] = 3,
+    coordinators: Annotated[
+        str,
+        Option(
+            metavar="N|A,B,C",
+            help="1, 3 or 5. Or, for a pool, the HOST:PORT of coordinators that run elsewhere.",
+        ),
+    ] = "3",
     port: Annotated[
         int, Option(min=1, max=65531, help="The first coordinator's port. The others' follow.")
     ] = 29610,
     secret_file: SecretFile = None,
 ) -> None:
     """Run this machine's share of a job on a cluster, and restart whatever dies."""
+    if options.pool:
+        source = context.get_parameter_source("hosts")  # Slurm's list says nothing of a pool.
+        is_typed = source is not None and source.name == "COMMANDLINE"
+        options.refuse_beside_pool(hosts=hosts if is_typed else None, spares=spares or None)
+        if coordinators.isdecimal():
+            raise UsageError(
+                "a pool's coordinators run on machines that stay: start them with "
+                "`samestep coordinator`, and give their HOST:PORT as --coordinators A,B,C"
+            )
+        join_pool(options, folder, split_addresses(coordinators), host, secret_file).exit()
+    if hosts is None:
+        raise UsageError("name the machines with --hosts, or give --pool LEAST-MOST")
+    if not coordinators.isdecimal():
+        raise UsageError("with --hosts, --coordinators is their number: 1, 3 or 5")
     names = expand(hosts)
     place = own_place(names, host)
     end = run_one_machine(
@@ -42,7 +67,7 @@ def launch(
         names,
         place,
         spares=spares,
-        coordinators=coordinators,
+        coordinators=int(coordinators),
         port=port,
         secret_file=secret_file,
     )

@@ -73,7 +73,9 @@ def agent(
     options: AgentOptions,
     coordinators: Coordinators,
     folder: Annotated[Path, Option("--dir", help="This agent's own folder, for checkpoints.")],
-    machines: Annotated[int, Option(min=1, max=MAX_MACHINES, help="Machines in the job.")] = 1,
+    machines: Annotated[
+        int | None, Option(min=1, max=MAX_MACHINES, help="Machines in the job.", show_default="1")
+    ] = None,
     listen: Annotated[
         str | None,
         Option(
@@ -94,7 +96,7 @@ def agent(
     run: Annotated[int, Option(hidden=True, help="The number of its launcher's run.")] = 0,
 ) -> None:
     """Run one machine's workers. Agents beyond --machines wait as spares."""
-    addresses, policy = split_addresses(coordinators), options.policy(machines)
+    addresses, policy = split_addresses(coordinators), options.policy(options.machines(machines))
     if listen is not None:
         split_address(listen)
     secret = read_secret(secret_file)

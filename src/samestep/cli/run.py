@@ -17,15 +17,18 @@ from samestep.launcher.supervisor import RunResult
 def run(
     options: AgentOptions,
     folder: Annotated[Path, Option("--dir", help="The run's folder. Using it again resumes.")],
-    machines: Annotated[int, Option(min=1, max=MAX_LOCAL_MACHINES, help="Agents to start.")] = 1,
+    machines: Annotated[
+        int | None, Option(min=1, max=MAX_LOCAL_MACHINES, help="Agents to start.", show_default="1")
+    ] = None,
     spares: Annotated[int, Option(min=0, max=MAX_LOCAL_MACHINES, help="Agents in reserve.")] = 0,
     coordinators: Annotated[
         int | None, Option(help="1, 3 or 5.", show_default="3, or as many as before")
     ] = None,
 ) -> None:
     """Run a job on this machine, and restart whatever dies."""
+    options.refuse_beside_pool(spares=spares or None)
     try:
-        end = run_job(options, folder, machines, spares, coordinators)
+        end = run_job(options, folder, options.machines(machines), spares, coordinators)
     except (SamestepError, OSError) as error:
         if options.caller is None:
             raise

@@ -107,6 +107,8 @@ class Policy(Record, frozen=True):
     self_test_new_job: bool = False
     recover: Recover = Recover.LATEST
     keep_older: int = 0  # See `Retention.older`. Versions up to 0.4 kept none.
+    # `--pool`: any number of machines from `min_machines` up will do, and they come and go.
+    pool: bool = False
 
     @property
     def heartbeat_s(self) -> float:

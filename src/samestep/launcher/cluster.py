@@ -39,7 +39,7 @@ from samestep.system.paths import Location
 log = logging.getLogger(__name__)
 
 _POLL_S = 0.5
-_SHARED_S = 10.0  # A shared folder that is silent for so long has hung.
+SHARED_S = 10.0  # A shared folder that is silent for so long has hung.
 _LOOK_S = 5.0  # Between two looks at the shared history, while no leader answers.
 _PING_S = 5.0  # Between two questions of a host with no coordinator, to see if there is a leader.
 
@@ -78,10 +78,10 @@ def run_one_machine(
         crew=len(names),
         remembered=remembered,
     )
-    supervisor = _OneMachine(commands, place)
+    supervisor = OneMachine(commands, place)
     # With the same coordinators, nothing here needs the shared folder. They check it themselves.
     is_same = not home.folders_of("coordinator") or home.note().elected == commands.addresses
-    if not asyncio.run(_answers(shared, _SHARED_S if is_same else None)):
+    if not asyncio.run(answers(shared, SHARED_S if is_same else None)):
         log.warning("%s does not answer, so this host starts without looking at it", shared)
         shared = None
     note = Note(
@@ -116,7 +116,7 @@ def run_one_machine(
     return end._replace(is_untold=not is_told and end.code not in (Exit.FINISHED, Exit.STOPPED))
 
 
-async def _answers(shared: Location | None, patience_s: float | None) -> bool:
+async def answers(shared: Location | None, patience_s: float | None) -> bool:
     """Raises `UsageError` if the folder is another user's."""
 
     def look() -> None:
@@ -131,7 +131,7 @@ async def _answers(shared: Location | None, patience_s: float | None) -> bool:
     return False
 
 
-class _OneMachine(Supervisor):
+class OneMachine(Supervisor):
     """Runs one agent, and whichever coordinators belong on this machine."""
 
     def __init__(self, commands: Commands, place: int) -> None:

@@ -38,7 +38,8 @@ class Commands:
         return ["coordinator", *own, *self.options.flags("checkpoint_dir", "verbose")]
 
     def agent(self, number: int) -> list[str]:
-        own = [f"--machines={self.machines}", *self._common(f"agent-{number}")]
+        own = self._common(f"agent-{number}")
+        own += [] if self.options.pool else [f"--machines={self.machines}"]
         own += [f"--crew={self.crew}", f"--run={self.run}"]
         own += [f"--logs={self.folder / 'logs'}"]
         own += [f"--listen={self.agent_listen}"] if self.agent_listen else []

@@ -1,6 +1,7 @@
 """The options that an agent runs with, and the limits on the size of a job."""
 
 import math
+import re
 from dataclasses import dataclass, fields
 from pathlib import Path
 
@@ -23,6 +24,7 @@ class AgentOptions:
     threads: int = 1
     zone: str | None = None
     min_machines: int | None = None
+    pool: str | None = None
     deadline: float = _DEFAULT.deadline_s
     machine_timeout: float = _DEFAULT.machine_timeout_s
     checkpoint_every: float = _DEFAULT.checkpoint_every_s
@@ -48,13 +50,31 @@ class AgentOptions:
             raise UsageError("--checkpoint-every must be a number of seconds, 0 or more")
         if self.self_test and self.no_self_test:
             raise UsageError("give --self-test or --no-self-test, not both")
+        if self.pool is not None:
+            self.refuse_beside_pool(min_machines=self.min_machines)
+            _pool_sizes(self.pool)
+            if self.checkpoint_dir is None:
+                raise UsageError(
+                    "--pool needs --checkpoint-dir, a shared folder or a store from which the job "
+                    "goes on when all its machines are gone"
+                )
+
+    def refuse_beside_pool(self, **given: object) -> None:
+        for name, value in given.items():
+            if self.pool is not None and value is not None:
+                raise UsageError(f"--pool replaces {_flag(name)}, so give only one of them")
+
+    def machines(self, given: int | None = None) -> int:
+        """The most machines that the job uses. `given` is the command's `--machines`."""
+        self.refuse_beside_pool(machines=given)
+        return _pool_sizes(self.pool)[1] if self.pool else given or 1
 
     def policy(self, machines: int) -> Policy:
         if self.min_machines is not None and self.min_machines > machines:
             raise UsageError(f"--min-machines is above the job's {machines} machines")
         return Policy(
             machines=machines,
-            min_machines=self.min_machines,
+            min_machines=_pool_sizes(self.pool)[0] if self.pool else self.min_machines,
             deadline_s=self.deadline,
             machine_timeout_s=self.machine_timeout,
             checkpoint_every_s=self.checkpoint_every,
@@ -66,6 +86,7 @@ class AgentOptions:
             self_test=not self.no_self_test,
             self_test_new_job=self.self_test,
             recover=self.recover,
+            pool=self.pool is not None,
         )
 
     def flags(self, *names: str) -> list[str]:
@@ -81,6 +102,16 @@ class AgentOptions:
 def check_coordinator_count(count: int) -> None:
     if count not in (1, 3, 5):
         raise UsageError(f"a job has 1, 3 or 5 coordinators, not {count}")
+
+
+def _pool_sizes(text: str) -> tuple[int, int]:
+    match = re.fullmatch(r"(\d{1,9})-(\d{1,9})", text, re.ASCII)
+    if not (match and 1 <= int(match[1]) <= int(match[2]) <= MAX_MACHINES):
+        raise UsageError(
+            f"--pool takes the least and the most machines, such as 8-32, from 1 to "
+            f"{MAX_MACHINES:,}, and not {text!r}"
+        )
+    return int(match[1]), int(match[2])
 
 
 def _flag(name: str) -> str:

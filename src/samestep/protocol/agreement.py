@@ -45,6 +45,13 @@ class Agreement:
             return
         first, elsewhere = self._first = self._first or (start, machine)
         require_same(first, f"the machine at {elsewhere.home}", start, f"the one at {machine.home}")
+        view = self._history.view
+        if view and view.policy and view.policy.pool and not start.settings.slots:
+            raise MustHalt(
+                Exit.USAGE,
+                "--pool needs a program that passes `slots` to `join`, or its result would depend "
+                "on which machines came. Choose at least as many as the pool will have workers",
+            )
         if objection := self._history.objection(start):
             raise MustHalt(Exit.USAGE, objection)
         if self._history.start is not None and self._history.begun:

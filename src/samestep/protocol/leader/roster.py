@@ -12,7 +12,7 @@ unless the agents' options ask for another size.
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Sequence
-from itertools import product
+from itertools import product, takewhile
 from math import inf, ldexp
 
 from msgspec.structs import replace
@@ -25,6 +25,7 @@ from samestep.protocol.leader.bad_links import BadLinks
 
 _QUIET_S = 2.0  # If no new agent has come for this long, no more are expected.
 _NAMED_LINKS = 5
+_REMEMBERED_TIMEOUTS = 60  # An agent that is silent for so long is like one that never came.
 
 
 class Roster:
@@ -32,6 +33,7 @@ class Roster:
         self.heartbeats: dict[int, Heartbeat] = {}  # The latest of each live agent, by its id.
         self.policy = policy or Policy(machines=1)
         self._heard_at: dict[int, float] = {}
+        self._gone_at: dict[int, float] = {}  # In the order in which they went.
         self._silences: Counter[int] = Counter()  # By agent, since a step last passed.
         self._agent_by_home: dict[str, int] = {}
         self._began_at = self._arrival_at = self._now = now
@@ -60,6 +62,7 @@ class Roster:
             self._agent_by_home[machine.home] = machine.id
             self._arrival_at = now
             self._newcomers.add(machine.id)
+            self._gone_at.pop(machine.id, None)
         if heartbeat.start is not None:
             self._newcomers.clear()
         self.heartbeats[machine.id], self._heard_at[machine.id] = heartbeat, now
@@ -70,6 +73,8 @@ class Roster:
         if agent not in self._callers:
             self._callers.add(agent)
             self.called_at = now
+            if agent not in self.heartbeats:
+                self._gone_at.setdefault(agent, now)
 
     def choose_policy(self, recorded: Policy | None, members: Iterable[int]) -> None:
         """Decides whose options are in force: the ledger's, or those that new agents ask for.
@@ -90,11 +95,12 @@ class Roster:
 
     @property
     def known(self) -> set[int]:
-        """The latest agent of each folder that was ever heard, even if it is silent now."""
+        """The latest agent of each folder that was lately heard, even if it is silent now."""
         return set(self._agent_by_home.values())
 
     def forget(self, agent: int) -> None:
-        self.heartbeats.pop(agent, None)
+        if self.heartbeats.pop(agent, None):
+            self._gone_at[agent] = self._now
         self._heard_at.pop(agent, None)
 
     def expire(self, now: float) -> None:
@@ -102,6 +108,17 @@ class Roster:
         for agent in [agent for agent in self._heard_at if self._expiry(agent) < now]:
             self._silences[agent] += 1
             self.forget(agent)
+        since = now - _REMEMBERED_TIMEOUTS * self.policy.machine_timeout_s
+        if old := set(takewhile(lambda agent: self._gone_at[agent] < since, self._gone_at)):
+            self._erase(old)
+
+    def _erase(self, agents: set[int]) -> None:
+        self._agent_by_home = {at: x for at, x in self._agent_by_home.items() if x not in agents}
+        self._callers -= agents
+        self._newcomers -= agents
+        for agent in agents:
+            del self._gone_at[agent]
+            self._slow_at.pop(agent, None)
 
     def _expiry(self, agent: int) -> float:
         timeout_s = self.policy.machine_timeout_s
@@ -150,6 +167,13 @@ class Roster:
         Survivors keep their places. The number changes only with `resize`, or for lack of spares.
         """
         left_out = self._left_out(members, wanted, resize)
+        if self.policy.pool and not resize and any(map(self._lives, members)):
+            # It goes on at once with those that are left, and a spare comes in when it is ready.
+            spares = (self.heartbeats[each.id] for each in self.spares(members))
+            unready = {each.machine.id for each in spares if not each.activity.joining}
+            without = self._fill(members, wanted, resize, left_out | unready | self.unstarted)
+            if not isinstance(without, str) and not self._leaving:
+                return without
         if self.unstarted:
             without = self._fill(members, wanted, resize, left_out | self.unstarted)
             if not isinstance(without, str):
@@ -262,6 +286,8 @@ class Roster:
             sizes = spell({each.workers for each in vacant if each not in heirs})
             why = f", with --workers {sizes} so that no bit changes" if others and sizes else ""
             why += f" (--min-machines {goal} allows other sizes)" * bool(why and not staying)
+            if self.policy.pool and len(places) < floor:
+                return f"{floor - len(places)} more of the pool's least of {floor} machines"
             return f"{goal - len(places)} more of {goal} machines{why}"
         if not members and not self._quiet and seating.may_improve(places):
             return "any further machines, to choose the spares among them"

@@ -1,0 +1,51 @@
+"""A pool on loopback addresses. Each machine that comes has a new address and an empty disk."""
+
+from itertools import count
+
+from tests.launcher.hosts import network_of_this_process
+
+from .cluster import SAMESTEP, Cluster, flags
+
+
+class Pool(Cluster):
+    """Its coordinators are apart, and its machines run `samestep launch --pool`."""
+
+    def __init__(self, folder, *, pool, shared=None, **options):
+        self.shared = shared or folder / "shared"
+        options = {"machine_timeout": 3, "checkpoint_dir": self.shared, "pool": pool} | options
+        super().__init__(folder, machines=0, **options)
+        self._numbers = count(1)
+
+    def start(self, *names):
+        for name, listen in zip(self.coordinators, self.addresses, strict=True):
+            if not self.alive(name) and name in (names or [name]):
+                own = {"dir": self.folder / name, "listen": listen, "checkpoint_dir": self.shared}
+                self.spawn(name, [*SAMESTEP, "coordinator", *flags(own | self.where), "--verbose"])
+        return self
+
+    @property
+    def where(self):
+        return {"coordinators": ",".join(self.addresses)}
+
+    def add(self, *, script=None, program=None, prefix=(), **options):
+        """Starts a machine, and returns its name."""
+        number = next(self._numbers)
+        name, host = f"agent-{number}", f"{network_of_this_process()}.{number}"
+        options = self.options | self.where | {"dir": self.folder / name, "host": host} | options
+        arguments = *flags(options), script or self.script, *flags(self.program | (program or {}))
+        self.spawn(name, [*prefix, *SAMESTEP, "launch", *arguments])
+        return name
+
+    def has(self, machines, *, spares=0):
+        """Waits until it has committed a step with so many."""
+
+        def fits(status):
+            sizes = status.machines, sum(each.spare for each in status.agents)
+            return status.state == "running" and sizes == (machines, spares)
+
+        first = self.status(fits)
+        return self.status(lambda now: fits(now) and now.committed_steps > first.committed_steps)
+
+    def exit_code(self, name):
+        self.until(lambda: not self.alive(name), f"{name} to exit")
+        return self.processes[name].returncode
