@@ -27,3 +27,19 @@ These came together, and with 1,200 new tests, so what each gains alone was not 
 
 A change to the protocol's messages makes every seed another run. A planted bug that few seeds catch can then hold CI up for longer than all other tests.
 After such a change, run all tests and then `python -m tests.scheduling renew`.
+
+## The first minute was overloaded
+
+**How it showed.** One run failed `test_a_slow_copy_of_the_state_outlasts_every_time_out`. In the 45 s after the tests had begun, its agents were silent three times
+at step 0, for at least their time-out of 1.5 s. The test takes 14 s alone, and the table of times had 123 s for it, so it had been starved there before.
+
+| Guess | Trial | Result |
+| --- | --- | --- |
+| An agent's event loop does long work at the start | The test under asyncio's debug mode | No callback took 0.1 s |
+| The first touch of 40 GB of fresh memory | The test beside it | Passed in 14 s |
+| Writing back the installed packages | The test beside two copies of 2.4 GB | Passed in 14 s |
+| The gate lets the whole first wave in | 26 of the longest tests under the gate | 50 to 140 runnable tasks on 32 cores for minutes, and a watcher stalled for 0.65 s. The test passed in 25 s |
+
+So the failure itself was not reproduced, and the last guess is the only one with evidence. The gate let a test in after any tenth of a second with idle cores. A long test's
+load takes seconds to rise, and dips at each fault, so all of them got in. Spacing them 2 s apart only put the same load off by a minute. A long test now needs idle
+cores over 1.5 s. The test is unchanged. A failure's report now says how long tasks lacked cores, disk and memory during it, and how long the host held the cores back.

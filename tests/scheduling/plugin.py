@@ -8,8 +8,10 @@ import pytest
 
 from . import results
 from .gate import Gate
+from .strain import Strain
 
-_GATE = pytest.StashKey[Gate]()
+_GATE, _STRAIN = pytest.StashKey[Gate](), pytest.StashKey[Strain]()
+_SECONDS = results.read(results.TIMES)
 
 
 def in_order(items, seconds, workers):
@@ -23,7 +25,7 @@ def in_order(items, seconds, workers):
 
 @pytest.hookimpl(trylast=True)
 def pytest_collection_modifyitems(config, items):
-    items[:] = in_order(items, results.read(results.TIMES), config.workerinput["workercount"])
+    items[:] = in_order(items, _SECONDS, config.workerinput["workercount"])
 
 
 def pytest_sessionstart(session):
@@ -37,7 +39,16 @@ def pytest_sessionfinish(session):
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_runtest_protocol(item):
-    item.session.stash[_GATE].wait()
+    item.session.stash[_GATE].wait(long=item.nodeid in _SECONDS)
+    item.stash[_STRAIN] = Strain()
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport(item):
+    report = yield
+    if report.failed:
+        report.sections.append(("The machine", item.stash[_STRAIN].describe()))
+    return report
 
 
 def pytest_runtest_logreport(report):
