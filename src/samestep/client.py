@@ -23,7 +23,7 @@ from msgspec.structs import replace
 from samestep.coordinator.status import recorded
 from samestep.core.entries import Run
 from samestep.core.errors import JobFailed, Unavailable, UsageError
-from samestep.core.messages.agents import Accepted, ResizeRequest, RunRequest, StopRequest
+from samestep.core.messages.agents import Accepted, Drain, ResizeRequest, RunRequest, StopRequest
 from samestep.core.messages.status import (
     AT_THE_END,
     CoordinatorStatus,
@@ -127,7 +127,7 @@ class Client:
         return self.has_leader and not self._end
 
     async def request(
-        self, request: RunRequest | StopRequest | ResizeRequest, timeout_s: float
+        self, request: RunRequest | StopRequest | ResizeRequest | Drain, timeout_s: float
     ) -> bool:
         """False if the job has halted without accepting it."""
         self._accepted = None
@@ -254,7 +254,9 @@ class Target:
         is_read = not any(each.address for each in status.coordinators)
         return status.over and (is_read or not (self.folder and self.folder.live))
 
-    def request(self, request: StopRequest | ResizeRequest, timeout_s: float = TIMEOUT_S) -> bool:
+    def request(
+        self, request: StopRequest | ResizeRequest | Drain, timeout_s: float = TIMEOUT_S
+    ) -> bool:
         """Returns once the leader has accepted it, or False if the run is over."""
         self._refuse_copy()
 
@@ -293,6 +295,23 @@ class Target:
         self._refuse_if_sitting_out(timeout_s)
         with self.connected() as target:
             return target._stop(timeout_s)
+
+    def drain(self, machine: str, within_s: float, timeout_s: float = TIMEOUT_S) -> bool:
+        """Gives notice to the agents at an address or host, and returns once they have left.
+
+        It returns False if the job has no such agent.
+        """
+        self._refuse_copy()
+        end, order = time.monotonic() + within_s, Drain(machine, within_s)
+        with self.connected() as target:
+            status = target.status(timeout_s)
+            named = {each.id for each in status.agents if order.names(each.address)}
+            while not status.over and (left := [x for x in status.agents if x.id in named]):
+                for agent in (each for each in left if not each.leaving):
+                    target.request(Drain(agent.address, end - time.monotonic()), timeout_s)
+                time.sleep(0.1)
+                status = target.status(timeout_s)
+        return bool(named)
 
     def _stop(self, timeout_s: float) -> Status:
         while not self.ended(status := self.status(timeout_s)):

@@ -190,11 +190,9 @@ def test_hosts_that_reach_only_the_followers_get_a_leader_that_they_reach(shell,
 
 
 def test_sigterm_on_a_host_that_reaches_only_the_followers_stops_the_job(shell, network):
-    hosts = Cabled(shell, network, "abcd", "--spares", 1, "--deadline", 600, *shell.endless)
-    hosts.launch("abc")
+    hosts = Cabled(shell, network, "abcd", "--deadline", 600, *shell.endless)
+    hosts.launch("abcd")
     hosts.status_when(lambda now: now.committed_steps > 5)
-    hosts.launch("d")
-    hosts.status_when(lambda now: len(now.agents) == 4)
     network.cut("d", hosts.leader())
     hosts.launchers["d"].signal(signal.SIGTERM)
     assert "stopped after" in hosts.launchers["a"].ends_with(75).out

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from samestep.core import blocks
 from samestep.core.entries import Policy, Recover
-from samestep.core.errors import Exit
+from samestep.core.errors import NOTICE_S, Exit
 from samestep.core.reduce import schedule, teams
 from samestep.protocol import layout
 from samestep.protocol.leader import cover, pace
@@ -236,7 +236,7 @@ class JobFaults(Faults):
         self.job.referee.excused.add(Exit.STOPPED)
         if victim in self.job.homes:
             agent = self.world.processes[victim]
-            agent.after(0, agent.member.request_stop)
+            agent.after(0, agent.member.take_notice, NOTICE_S)
         else:
             self._ask_leader(lambda leader: leader.request_stop())
 

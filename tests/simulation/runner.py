@@ -2,7 +2,7 @@
 
 from functools import partial
 
-from . import consensus, forks, job, links, moves, shards, stores
+from . import consensus, departures, forks, job, links, moves, shards, stores
 from .world import Violation, World
 
 SCENARIOS = {
@@ -18,6 +18,7 @@ SCENARIOS = {
     "stores": stores.simulate,
     "forks": forks.simulate,
     "links": links.simulate,
+    "departures": departures.simulate,
 }
 
 

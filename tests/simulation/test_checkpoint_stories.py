@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from samestep.core.entries import Policy, StateSource
-from samestep.core.errors import Exit
+from samestep.core.errors import NOTICE_S, Exit
 from samestep.core.reduce.tree import cut
 from samestep.protocol.layout import slots_by_rank
 
@@ -130,7 +130,7 @@ def replaying(*, cursor, step, **options):
 def test_a_stop_in_a_replay_saves_a_state_from_which_the_job_resumes(cursor, saved):
     job, agent = replaying(cursor=cursor, step=6)
     world, history = job.world, job.referee.history
-    agent.after(0, agent.member.request_stop)
+    agent.after(0, agent.member.take_notice, NOTICE_S)
     assert world.run(10, lambda: history.halt is not None)
     assert (history.halt.code, [*history.checkpoints]) == (Exit.STOPPED, saved)
     assert world.run(10, lambda: history.halt is None)
@@ -140,7 +140,7 @@ def test_a_stop_in_a_replay_saves_a_state_from_which_the_job_resumes(cursor, sav
 def grow_the_ledger_while_a_checkpoint_awaits_its_proof():
     job, agent = replaying(cursor=20, step=2)
     world, history = job.world, job.referee.history
-    agent.after(0, agent.member.request_stop)
+    agent.after(0, agent.member.take_notice, NOTICE_S)
     assert world.run(10, lambda: agent.member.context.step == 8)
     assert (files(job), [*history.checkpoints]) == ([0, 3], [0])
     leader_of(job).request_resize(1)
@@ -159,7 +159,7 @@ def test_a_stop_in_a_replay_saves_no_state_that_the_ledger_does_not_bear_out():
     job, agent = replaying(cursor=20, step=6)
     job.referee.excused.add(Exit.NOT_REPRODUCIBLE)
     agent.local_workers[0].state = agent.local_workers[0].state + 1
-    agent.after(0, agent.member.request_stop)
+    agent.after(0, agent.member.take_notice, NOTICE_S)
     assert job.world.run(10, job.ended)
     assert [*job.referee.history.checkpoints] == [0]
 

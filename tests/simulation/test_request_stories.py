@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from samestep.core.entries import Policy
-from samestep.core.errors import Exit
+from samestep.core.errors import NOTICE_S, Exit
 from samestep.core.messages.agents import Action
 
 from .job import Job
@@ -82,7 +82,7 @@ def test_an_agent_that_was_replaced_before_its_signal_was_heard_just_leaves():
     job.start_agents = lambda *_: None
     hung = members(job)[1]
     hung.pause(5)
-    hung.after(0.01, hung.member.request_stop)
+    hung.after(0.01, hung.member.take_notice, NOTICE_S)
     assert job.world.run(7, lambda: not hung.alive)
     assert job.referee.history.last_halt is None and goes_on(job)
 

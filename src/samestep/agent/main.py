@@ -14,6 +14,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from samestep.agent import drain
 from samestep.agent.caller import Caller
 from samestep.agent.data_path import ThreadedDataPath
 from samestep.agent.disk import BackgroundDisk
@@ -22,7 +23,15 @@ from samestep.agent.home import take_home
 from samestep.agent.network import TcpNetwork
 from samestep.agent.workers import WorkerProcesses
 from samestep.core.entries import Machine, Policy
-from samestep.core.errors import DISMISSAL, DISMISSED, NO_OPEN_RUN, Exit, without_traceback
+from samestep.core.errors import (
+    DEPARTURE,
+    DISMISSAL,
+    DISMISSED,
+    NO_OPEN_RUN,
+    NOTICE_S,
+    Exit,
+    without_traceback,
+)
 from samestep.core.messages.agents import ExitOrder, Heartbeat, Process
 from samestep.protocol.member.member import Member
 from samestep.protocol.ports import Value
@@ -97,8 +106,7 @@ def serve(
         home = take_home(address.rpartition(":")[0], folder)
         cores = max(len(CORES) // threads, 1) if len(CORES) < workers * threads else 0
         me = Machine(secrets.randbits(63), address, workers, home, zone, host_number, cores)
-        notice.give(me.id)
-        return await agent.serve(me, policy, crew, run_number, quiet_end=quiet_end)
+        return await agent.serve(me, folder, policy, crew, run_number, quiet_end=quiet_end)
 
     try:
         return run(main())
@@ -130,13 +138,22 @@ class Agent:
         self._exit_order: asyncio.Future[ExitOrder] = loop.create_future()
 
     async def serve(
-        self, me: Machine, policy: Policy, crew: int, run_number: int, *, quiet_end: bool
+        self,
+        me: Machine,
+        folder: Path,
+        policy: Policy,
+        crew: int,
+        run_number: int,
+        *,
+        quiet_end: bool,
     ) -> int:
         self._member = member = Member(self, me, policy, run_number)
         self.workers.connect(member)
         self.data.connect(member)
         self.network.connect(member, me, partial(self._completed, crew))
-        self._loop.add_signal_handler(signal.SIGTERM, member.request_stop)
+        self._loop.add_signal_handler(signal.SIGTERM, member.take_notice, NOTICE_S)
+        self._notice.give(me.id)  # From now on its launcher may pass SIGTERM on.
+        drain.listen(folder, self._loop, member.heartbeats.drain)
         self._loop.add_signal_handler(signal.SIGINT, self.leave, ExitOrder(Exit.INTERRUPTED, ""))
         exit_order, led_at = ExitOrder(Exit.INTERRUPTED, ""), self.now()
         try:
@@ -153,6 +170,8 @@ class Agent:
                 member.tick()
                 self.workers.tend()
             exit_order = self._exit_order.result()
+            if is_drained := exit_order.reason == DEPARTURE and member.heartbeats.is_drained:
+                exit_order = replace(exit_order, code=Exit.FINISHED)
             failed = exit_order.code not in (Exit.FINISHED, Exit.STOPPED, Exit.INTERRUPTED)
             # With `quiet_end`, the launcher prints the reason that the ledger gives. The ledger
             # knows nothing of an agent that was turned away, so that agent prints its own.
@@ -168,7 +187,8 @@ class Agent:
             await self._close_disk(exit_order)
         if self.disk.copying and exit_order.code in (Exit.FINISHED, Exit.STOPPED):
             return Exit.FAILED
-        return DISMISSED if run_number and exit_order.reason == DISMISSAL else exit_order.code
+        is_dismissed = is_drained or exit_order.reason == DISMISSAL
+        return DISMISSED if run_number and is_dismissed else exit_order.code
 
     async def _close_disk(self, exit_order: ExitOrder) -> None:
         """A disk that hangs must not keep the agent. Cutting a write leaves only a draft."""

@@ -1,13 +1,14 @@
-"""`samestep stop`, `resume` and `resize`: requests to a job's leader."""
+"""`samestep stop`, `resume`, `resize` and `drain`: requests to a running job."""
 
 from typing import Annotated
 
 from typer import Option
 
+from samestep.agent.drain import drain as drain_folder
 from samestep.cli.options import ByCoordinators, ByFolder, Coordinators, Json, SecretFile, Timeout
 from samestep.cli.status import print_status
 from samestep.client import TIMEOUT_S, Target
-from samestep.core.errors import UsageError
+from samestep.core.errors import NOTICE_S, UsageError
 from samestep.core.messages.agents import ResizeRequest
 from samestep.launcher.options import MAX_MACHINES
 
@@ -53,3 +54,34 @@ def resize(
         where = f"in {folder}" if folder else f"at {coordinators}"
         raise UsageError(f"no job is running {where}: resume it with --machines {machines}")
     print(f"the job's size becomes {machines} between two steps, once that many agents are there")
+
+
+def drain(
+    folder: ByFolder = None,
+    machine: Annotated[
+        str | None,
+        Option(
+            metavar="HOST[:PORT]",
+            help="An agent's address, as `status` shows it.",
+            show_default="the one in --dir",
+        ),
+    ] = None,
+    within: Annotated[
+        float, Option(min=0, max=86_400, metavar="SECONDS", help="How long the machine has left.")
+    ] = NOTICE_S,
+    coordinators: ByCoordinators = None,
+    secret_file: SecretFile = None,
+    timeout: Timeout = TIMEOUT_S,
+) -> None:
+    """Have one machine hand its work over and leave. Returns when it has."""
+    if not within >= 0:
+        raise UsageError("--within must be a number of seconds")
+    if machine is not None:
+        target = Target.of_options(folder, coordinators, secret_file)
+        if not target.drain(machine, within, timeout):
+            raise UsageError(f"the job has no agent at {machine}. `status --json` lists them")
+    elif folder is None or coordinators is not None:
+        raise UsageError("name the machine with its own --dir, or with --machine")
+    elif not drain_folder(folder, within):
+        raise UsageError(f"no agent is running in {folder}")
+    print("the machine has left the job")

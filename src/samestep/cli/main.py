@@ -31,6 +31,7 @@ COMMANDS = {
     "stop": "control",
     "resume": "control",
     "resize": "control",
+    "drain": "control",
     "adopt": "adopt",
     "verify": "verify",
     "show": "show",

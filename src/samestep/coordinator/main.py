@@ -32,6 +32,7 @@ from samestep.core.errors import Exit, UsageError
 from samestep.core.messages.agents import (
     Accepted,
     Busy,
+    Drain,
     FromLeader,
     Heartbeat,
     HeartbeatReply,
@@ -77,7 +78,7 @@ _EXIT_ORDER_S = 5.0
 _REFUSAL_S = 5.0  # How long it tells every launcher that asks why it refuses, before it exits.
 _PAGE_ENTRIES = 512  # Few enough that commits and heartbeats pass between two pages.
 _READ_ENTRIES = 32
-_Request = RunRequest | StopRequest | FarStop | ResizeRequest
+_Request = RunRequest | StopRequest | FarStop | ResizeRequest | Drain
 _Inbound = Message | ToLeader | StatusRequest | PageRequest | Knock | _Request
 
 
@@ -437,6 +438,10 @@ class Coordinator:
                     link.send(Accepted())
             case FarStop():
                 self._hear_far_stop(message)
+            case Drain():
+                if leader is not None:
+                    leader.pass_on(message)
+                    link.send(Accepted())
             case ResizeRequest():
                 is_repeat = (link, message.machines) in self._resizers
                 if leader is not None and leader.term.roster.heartbeats and not is_repeat:
@@ -462,7 +467,7 @@ class Coordinator:
         """Returns whether the ledger has the request, or the end of its run."""
         runs = self._history.runs
         if stop.run == runs.number:
-            leader.request_stop(by_command=not stop.is_signal)
+            leader.request_stop(by_command=not stop.is_signal, if_short=stop.if_short)
         return stop.run < runs.next or (stop.run == runs.number and runs.is_stopping)
 
     def _hear_far_stop(self, stop: FarStop) -> None:
@@ -471,7 +476,7 @@ class Coordinator:
             if lead and not stop.is_passed_on:
                 self.replica.send(lead.address, replace(stop, is_passed_on=True))
         elif stop.run == self._history.runs.number:
-            self._leader.request_stop()
+            self._leader.request_stop(if_short=stop.if_short)
 
     def _is_other_job(self, job: str) -> bool:
         return job not in ("", f"{self._history.job:016x}")

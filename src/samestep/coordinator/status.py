@@ -111,6 +111,7 @@ def live(leader: Leader, *, with_workers: bool) -> Status:
                 it.home,
                 it.workers,
                 spare=id_ not in placed,
+                leaving=heartbeat.notice_s is not None,
             )
         )
     for machine in machines if with_workers else ():

@@ -14,7 +14,15 @@ from functools import partial
 from pathlib import Path
 
 from samestep.core.entries import Halt
-from samestep.core.errors import DISMISSAL, DataError, Exit, UsageError, trying_to
+from samestep.core.errors import (
+    DEPARTURE,
+    DISMISSAL,
+    NOTICE_S,
+    DataError,
+    Exit,
+    UsageError,
+    trying_to,
+)
 from samestep.core.messages.status import Status
 from samestep.launcher.commands import Commands
 from samestep.launcher.handover import hand_over, heritages, leave_former_coordinators, note_company
@@ -134,6 +142,8 @@ async def answers(shared: Location | None, patience_s: float | None) -> bool:
 class OneMachine(Supervisor):
     """Runs one agent, and whichever coordinators belong on this machine."""
 
+    LEAVES_ALONE = True
+
     def __init__(self, commands: Commands, place: int) -> None:
         super().__init__(commands, fresh=False)
         self._place = place
@@ -141,6 +151,7 @@ class OneMachine(Supervisor):
         self._looking: asyncio.Future[Halt | None] | None = None
         self._looked_at, self._entries_at_first = 0.0, 0
         self._shared_halt: Halt | None = None
+        self._gone_at: float | None = None  # When the notice of a SIGTERM runs out.
 
     async def first_status(self) -> Status:
         first = await super().first_status()
@@ -162,6 +173,23 @@ class OneMachine(Supervisor):
             self.start_agent(self._place)
         elif not self.agents and not self.commands.coordinators:
             self.finish(RunResult(Exit.FINISHED, DISMISSAL))
+
+    def leave(self, status: Status | None) -> None:
+        """The leader decides when the agent goes. A coordinator serves out the notice."""
+        self._gone_at = self._gone_at or time.monotonic() + NOTICE_S
+        for agent in self.agents.values():
+            if agent.pid in self._processes.agent_ids and not agent.has_notice:
+                agent.has_notice = True
+                agent.signal(signal.SIGTERM)
+        if status is None or not all(x.has_stopped and not x.pid for x in self.agents.values()):
+            return
+        is_over = time.monotonic() > self._gone_at or not status.agents
+        if self.commands.coordinators:  # The job may be saving for others.
+            may_go = is_over and not any(each.leaving for each in status.agents)
+        else:  # A job that turns out to lack machines is to stop.
+            may_go = is_over or status.state != "waiting" or bool(self.commands.options.pool)
+        if may_go:
+            self.finish(RunResult(Exit.STOPPED, DEPARTURE))
 
     async def pause(self) -> None:
         ping_at = time.monotonic() + _PING_S
@@ -217,7 +245,7 @@ class OneMachine(Supervisor):
             # job ended.
             await asyncio.sleep(3 * _POLL_S)
         # One that has missed the halt would wait for agents whose links have only fallen silent.
-        is_cut_off = self.missed_end or end.code is Exit.UNAVAILABLE
+        is_cut_off = self.missed_end or end.code is Exit.UNAVAILABLE or end.reason == DEPARTURE
         for service in self._coordinators if is_cut_off else ():
             service.signal(signal.SIGINT)
         await super().wind_down(end)

@@ -93,6 +93,7 @@ class Service:
     unexplained: int | None = None
     is_dismissed: bool = False  # Whether a resize has sent it away.
     has_stopped: bool = False  # Whether it has ever left on a request to stop, as a spare does.
+    has_notice: bool = False  # Whether its present process has been passed a SIGTERM.
     has_spoken: bool = False  # Whether it last exited by itself, and so has printed why.
     noticed_at: float = -inf  # When it last said that it is ending.
 
@@ -109,6 +110,8 @@ class Supervisor(ABC):
 
     Its subclasses decide which agents run here, and how often to ask the leader.
     """
+
+    LEAVES_ALONE = False  # Whether SIGTERM is for this machine, and not for the whole job.
 
     def __init__(self, commands: Commands, *, fresh: bool) -> None:
         """`fresh` promises that the ledger is empty, which saves waiting for the first leader."""
@@ -162,6 +165,9 @@ class Supervisor(ABC):
 
     @abstractmethod
     def open_progress(self) -> Progress: ...
+
+    def leave(self, status: Status | None) -> None:  # noqa: B027
+        """Called at SIGTERM, and with each status after it."""
 
     def first_agents(self) -> int:
         """How many agents this machine expects to start."""
@@ -262,12 +268,16 @@ class Supervisor(ABC):
                 return self.finish(RunResult(Exit.UNAVAILABLE, lost_run(number).reason))
             for agent in exited:
                 code, agent.unexplained = agent.unexplained, None
+                if code == Exit.STOPPED and self.stopping and self.LEAVES_ALONE:
+                    continue
                 if code:
                     self.restart(agent, code)
                 else:
                     del self.agents[agent.number]  # A resize dismissed it.
             if self.stopping:
-                self.client.send(StopRequest(self._job, is_signal=True, run=number))
+                stop = StopRequest(self._job, True, number, if_short=self.LEAVES_ALONE)
+                self.client.send(stop)
+                self.leave(status)
             elif status.agents:  # Until one is heard, the size is that of the run before.
                 self.ensure_agents(status.wanted_machines)
             self._progress.show(status)
@@ -311,7 +321,10 @@ class Supervisor(ABC):
                     timeout_s = self.commands.options.machine_timeout
                     self.client.send(Knock(self._id, timeout_s, 3 * patience_s))
                 if self.stopping:
-                    self.client.send(FarStop(self._job, self.commands.run))
+                    self.client.send(
+                        FarStop(self._job, self.commands.run, False, self.LEAVES_ALONE)
+                    )
+                    self.leave(None)
                 self.leaderless()
                 stopping_s += patience_s * self.stopping
                 self._stop_alone(stopping_s)
@@ -354,6 +367,7 @@ class Supervisor(ABC):
             on_exit = partial(self._exited, service)
             service.pid = self._processes.start(command(service.number), on_exit)
             service.started, service.agent_id, service.noticed_at = time.monotonic(), None, -inf
+            service.has_notice = False
 
     def _exited(self, service: Service, code: int) -> None:
         service.pid, service.has_spoken = None, code >= 0
@@ -385,6 +399,8 @@ class Supervisor(ABC):
     def _stop(self) -> None:
         self.stopping = True
         if self.agents or self._saw_leader:
-            log.warning("saving a checkpoint and stopping")
+            alone = "leaving the job, or stopping it if it needs this machine"
+            log.warning(alone if self.LEAVES_ALONE else "saving a checkpoint and stopping")
+            self.leave(None)
         else:
             self.finish(RunResult(Exit.STOPPED, "stopped before any worker started"))

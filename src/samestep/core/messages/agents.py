@@ -138,6 +138,17 @@ class ExitOrder(Record, frozen=True, tag=True):
     reason: str
 
 
+class Drain(Record, frozen=True, tag=True):
+    """From `samestep drain`. The leader passes it on to the agents at that address or host."""
+
+    machine: str
+    within_s: float
+    job: str = ""
+
+    def names(self, address: str) -> bool:
+        return self.machine in (address, address.rpartition(":")[0])
+
+
 class ResultDigest(Record, frozen=True):
     name: Name
     digest: int  # Of its name, type and bits.
@@ -339,7 +350,7 @@ class Heartbeat(Record, frozen=True, tag=True):
     failure: ExitOrder | None = None  # Why the job cannot go on.
     vote: Vote | None = None
     saved: Saved | None = None
-    stop: bool = False
+    notice_s: float | None = None  # How long the machine has left, if it has had notice.
     slow_disk: bool = False  # Reading a checkpoint has taken it longer than a deadline.
     job: int = 0  # The id of the job to which the agent's folder belongs, or 0.
     was_spare: bool = False  # That folder last served a spare of the job.
@@ -385,6 +396,7 @@ class StopRequest(Record, frozen=True, tag=True):
     # recorded nor answered, or a job that is killed as it stops would not go on at its next launch.
     is_signal: bool = False
     run: int = 0
+    if_short: bool = False  # Its machine is leaving, which stops only a job that lacks machines.
 
 
 class ResizeRequest(Record, frozen=True, tag=True):
@@ -405,6 +417,7 @@ FromLeader = (
     | KnownWork
     | ListAgain
     | Evict
+    | Drain
     | ExitOrder
     | Grant
     | Answer

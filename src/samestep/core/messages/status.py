@@ -33,6 +33,7 @@ class AgentStatus(Struct):
     home: str
     workers: int
     spare: bool
+    leaving: bool = False  # It has had notice.
 
 
 class WorkerStatus(Struct):
@@ -148,6 +149,7 @@ class FarStop(Record, frozen=True, tag=True):
     job: str
     run: int  # A paused follower may pass it on in a later one.
     is_passed_on: bool = False
+    if_short: bool = False  # As in `StopRequest`.
 
 
 class PageRequest(Record, frozen=True, tag=True):

@@ -10,7 +10,7 @@ committed, which `consensus.lineage` relies on. The leader is always in one of t
     Running     a Commit                                Running, at the next step
     Running     a Start, Checkpoint or Finish           Running, at the same step
     Running     a Break or a Trial                      RollCall
-    Running     a fault, lateness or a resize           RollCall
+    Running     a fault, lateness, a resize or a notice RollCall
     either      a Halt                                  RollCall, with nobody until the next Run
 
 So every recovery is the same: each member says which state it holds, and a new view follows.
@@ -32,10 +32,10 @@ from samestep.core.entries import (
     View,
 )
 from samestep.core.errors import Exit
-from samestep.core.messages.agents import ExitOrder, Heartbeat, ResultList, Vote
+from samestep.core.messages.agents import Drain, ExitOrder, Heartbeat, ResultList, Vote
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History
-from samestep.protocol.leader import proofs
+from samestep.protocol.leader import departures, proofs
 from samestep.protocol.leader.arrivals import Arrivals
 from samestep.protocol.leader.cover import Cover
 from samestep.protocol.leader.notices import Notices
@@ -96,7 +96,6 @@ class Leader:
         term.reply(heartbeat, self._history.view if heartbeat.view != term.directive.view else None)
         if agent in term.members:
             self._must_halt = self._must_halt or heartbeat.failure
-            term.stop_requested |= heartbeat.stop
             term.delivery.hear(heartbeat)
         self._hear(heartbeat)
 
@@ -122,10 +121,18 @@ class Leader:
             return False
         return run.number <= self._history.runs.number
 
-    def request_stop(self, *, by_command: bool = False) -> None:
-        """Stops the open run, if there is one."""
+    def request_stop(self, *, by_command: bool = False, if_short: bool = False) -> None:
+        """Stops the open run, if there is one. With `if_short`, only if it waits in vain."""
+        if if_short and (self.term.roster.policy.pool or not self._is_short):
+            return
+        self.term.saves_for_notice = False
         self.term.stop_requested = self._history.runs.is_open
         self.stops_by_command |= by_command and self.term.stop_requested
+
+    def pass_on(self, drain: Drain) -> None:
+        for agent, heartbeat in self.term.roster.heartbeats.items():
+            if drain.names(heartbeat.machine.address):
+                self._port.send(agent, drain)
 
     def request_halt(self, why: ExitOrder) -> None:
         self._must_halt = self._must_halt or why
@@ -152,10 +159,13 @@ class Leader:
             self._port.warn(text)
         term.checkpoint_schedule.learned(entry)
         term.delivery.learned(entry)
+        if isinstance(entry, Checkpoint):
+            term.saved_entries = self._history.length
         match entry, self._phase:
             case View() as view, _:
                 term.take_members()
                 term.send_away(term.history.leaving)
+                departures.release(term, view.start)  # Before the view ends their workers.
                 self._phase = Running(term, self._cover, view)
             case Commit(), Running() as running:
                 term.send_away(term.history.leaving)
@@ -192,7 +202,11 @@ class Leader:
         try:
             decision = self._next(review)
         except MustHalt as halt:
-            decision = self._halt(halt.exit_order)
+            is_stop = halt.exit_order.code is Exit.STOPPED
+            if is_stop and departures.outlives_save(self.term):
+                decision = EndOfView("machines left with notice, after a save", planned=True)
+            else:
+                decision = self._halt(halt.exit_order)
         if decision is None or isinstance(decision, EndOfView):
             self._end_view(decision)
         else:
@@ -209,10 +223,16 @@ class Leader:
             return Stop(runs.number)
         if runs.is_stopping and self._has_nobody:
             raise MustHalt(Exit.STOPPED, "stopped while waiting for agents")
+        if review:
+            departures.release(self.term, self.term.directive.step, is_short=self._is_short)
         decision = self._queued.pop(0) if self._queued else self._phase.decide(review=review)
         if isinstance(decision, View) and (why := self._history.objection_to_size(decision)):
             raise MustHalt(Exit.USAGE, why)
         return self._arrivals.before(decision) if isinstance(decision, View) else decision
+
+    @property
+    def _is_short(self) -> bool:
+        return isinstance(self._phase, RollCall) and self._phase.is_short
 
     @property
     def _has_nobody(self) -> bool:

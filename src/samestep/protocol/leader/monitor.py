@@ -98,9 +98,10 @@ class Monitor:
         view, at_start = self._view, self._term.directive.step == self._view.start
         # A machine whose workers have exited may still owe another the state.
         owing = at_start and not self._exited.issuperset(view.needy)
-        working = contributors(view, self._term.directive.following)
+        working, released = contributors(view, self._term.directive.following), self._term.released
         for machine in working + (self._sources if at_start and not view.behind else ()):
-            if (owing or machine.id not in self._exited) and self._term.roster.lost(machine):
+            is_needed = owing or machine.id not in self._exited
+            if is_needed and machine.id not in released and self._term.roster.lost(machine):
                 return f"the machine at {machine.address} went silent"
         return ""
 

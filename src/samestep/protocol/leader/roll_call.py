@@ -23,7 +23,7 @@ from samestep.core.reduce.spec import spell
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import first_job_id
 from samestep.protocol.layout import ranks_by_place
-from samestep.protocol.leader import carried, shards, survivor, unstarted
+from samestep.protocol.leader import carried, departures, shards, survivor, unstarted
 from samestep.protocol.leader.cover import Cover
 from samestep.protocol.leader.leavers import Leavers, reason_to_stay
 from samestep.protocol.leader.proofs import least_trust, rank_to_restart
@@ -45,6 +45,7 @@ class EndOfView(NamedTuple):
     resize: bool = False  # The next view may have another number of machines.
     late: tuple[int, ...] = ()  # The ids of machines that are to follow in the next view.
     leaving: tuple[int, ...] = ()  # The ids of slow machines, whose places go to spares.
+    has_notice: bool = False  # Those machines are not slow but going, so it cannot be put off.
 
 
 class RollCall:
@@ -55,6 +56,7 @@ class RollCall:
         self.lacks_machines = (
             False  # Whether it waits for something that another agent might bring.
         )
+        self.is_short = False  # Whether it has too few machines for a view.
         self._term, self._end, self._cover = term, end, cover
         self._port, self._history, self._roster = term.port, term.history, term.roster
         self._members = members = term.members
@@ -119,10 +121,13 @@ class RollCall:
             return None
         wanted, resize = self._term.wanted_machines, self._end.resize
         roster, now, old = self._roster, self._port.now(), self._job_machines
+        departures.review(self._term)
+        roster.going.difference_update(self._end.late)  # They follow until the step has ended.
         if self._term.stop_requested and (view := self._stop_without_unstarted()):
             return view
         roster.unstarted |= unstarted.to_leave_out(self._term, self._answers)
         machines = roster.choose_machines(old, wanted, resize=resize)
+        self.is_short = isinstance(machines, str)
         if isinstance(machines, str):
             return self._wait_for_machines(machines)
         # The machines with checkpoints may be back in a moment, as after a reboot of them all.
@@ -149,7 +154,9 @@ class RollCall:
             self.waiting_for = f"the loop's pass of rank {spell(ranks)}"
             return None
         leavers = self._dismissed(machines, recovery) if resize else []
-        recovery = recovery._replace(donors=tuple(x for x in recovery.donors if x not in leavers))
+        donors = [each for each in recovery.donors if each not in leavers]
+        lasting = [x for x in donors if x in machines or x.id not in roster.notices]
+        recovery = recovery._replace(donors=tuple(lasting or donors))
         return self._view(machines, recovery, leavers, behind)
 
     def _plan(self, machines: tuple[Machine, ...], *, patient: bool) -> Recovery | None:
@@ -301,10 +308,9 @@ class RollCall:
         )
 
     def _choose_policy(self) -> None:
-        view, start = self._history.view, self._history.start
+        view = self._history.view
         self._roster.last_machines = view.job_machines if view else ()
-        self._roster.may_shrink = self._term.balances
-        self._roster.fixed_slots = bool(start and start.settings.slots)
+        self._term.note_program()
         self._roster.choose_policy(view.policy if view else None, self._members)
 
     def _cut_short(self, staying: tuple[Machine, ...], start: int) -> tuple[int, ...]:
@@ -364,7 +370,7 @@ class RollCall:
     def _change_is_settled(self) -> bool:
         """Whether a swap or a resize, if one is planned, may go ahead or has been called off."""
         end, answers, lateness = self._end, self._answers, self._cover.lateness
-        if not (end.leaving or end.resize):
+        if end.has_notice or not (end.leaving or end.resize):
             return True
         done = {x.machine.id for x in answers if not (x.loop.passing or x.activity.unhurried)}
         reason = reason_to_stay(answers)

@@ -49,6 +49,8 @@ class Roster:
         self._slow_at: dict[int, float] = {}  # When each agent last gave its place to a spare.
         self._newcomers: set[int] = set()  # Agents that came after the last sign of a live worker.
         self._leaving: set[int] = set()
+        self.notices: dict[int, float] = {}  # When each agent that has had notice will be gone,
+        self.going: set[int] = set()  # and those members that the next view is to leave out.
         self.unstarted: set[int] = set()  # See `unstarted.py`. They are out until the next commit.
 
     def hear(self, heartbeat: Heartbeat, now: float) -> bool:
@@ -63,6 +65,8 @@ class Roster:
             self._arrival_at = now
             self._newcomers.add(machine.id)
             self._gone_at.pop(machine.id, None)
+        if heartbeat.notice_s is not None:
+            self.notices[machine.id] = now + heartbeat.notice_s
         if heartbeat.start is not None:
             self._newcomers.clear()
         self.heartbeats[machine.id], self._heard_at[machine.id] = heartbeat, now
@@ -102,6 +106,7 @@ class Roster:
         if self.heartbeats.pop(agent, None):
             self._gone_at[agent] = self._now
         self._heard_at.pop(agent, None)
+        self.notices.pop(agent, None)
 
     def expire(self, now: float) -> None:
         self._now = now
@@ -144,8 +149,8 @@ class Roster:
         return self._now - self._heard_at[agent]
 
     def spares(self, members: Sequence[Machine]) -> list[Machine]:
-        """The live agents that are not members. Those with a bad link, or once slow, are last."""
-        taken = {machine.id for machine in members}
+        """The agents that could become members. Those with a bad link, or once slow, are last."""
+        taken = {machine.id for machine in members} | self.notices.keys()
         free = (
             heartbeat.machine for agent, heartbeat in self.heartbeats.items() if agent not in taken
         )
@@ -155,7 +160,8 @@ class Roster:
     def should_resize(self, members: Sequence[Machine], wanted: int) -> bool:
         if wanted <= len(members):
             return wanted < len(members)
-        available = len(self.heartbeats.keys() - self._unusable(members) - self.unstarted)
+        unusable = self._unusable(members) | self.unstarted | self.notices.keys()
+        available = len(self.heartbeats.keys() - unusable)
         elastic = (self.policy.min_machines is not None or self.may_shrink) and self._quiet
         return available >= wanted or (elastic and available > len(members))
 
@@ -166,7 +172,7 @@ class Roster:
 
         Survivors keep their places. The number changes only with `resize`, or for lack of spares.
         """
-        left_out = self._left_out(members, wanted, resize)
+        left_out = self._left_out(members, wanted, resize) | self.going
         if self.policy.pool and not resize and any(map(self._lives, members)):
             # It goes on at once with those that are left, and a spare comes in when it is ready.
             spares = (self.heartbeats[each.id] for each in self.spares(members))

@@ -15,7 +15,7 @@ from samestep.core.messages.agents import (
 )
 from samestep.protocol.agreement import Agreement
 from samestep.protocol.layout import among_contributors, may_leave_one, vote_heads
-from samestep.protocol.leader import carried, proofs, shards
+from samestep.protocol.leader import carried, departures, proofs, shards
 from samestep.protocol.leader.closing import REPLAYED, close_step
 from samestep.protocol.leader.cover import Cover
 from samestep.protocol.leader.cover_review import CoverReview
@@ -34,6 +34,7 @@ class Running:
         self._monitor = Monitor(term, view)
         self._stopping = Stopping(term, view)
         self._admitting = self._nears_stop = self._resizing = self._resize_is_due = False
+        self._heirs_are_ready = False  # Those that take the places of machines with notice.
         self._tally = Tally(view.number, view.start)
         self._witness: int | None = None
         self._hashes = False
@@ -106,7 +107,10 @@ class Running:
                 return EndOfView("the job stops before its replay has ended", planned=True)
             if not monitor.fault and (end := self._review.follower_needed()):
                 return end
+            if not monitor.fault and (end := self._review_notices()):
+                return end
             self._resizing = term.roster.should_resize(self._view.machines, term.wanted_machines)
+            self._resizing &= not term.roster.going
             self._resizing = self._resizing and term.prepare_next_view(resize=True)
             owing = self._cover.owes_passes or any(x.loop.owing for x in term.member_heartbeats)
             self._resize_is_due = self._resizing
@@ -208,6 +212,9 @@ class Running:
     def _leaves_one(self, end: EndOfView) -> bool:
         """Whether a resize or a swap may leave one worker, whose last passes none could match."""
         sizes = [each.workers for each in self._view.machines if each.id not in end.leaving]
+        if end.has_notice:
+            is_level = self._term.directive.step + 1 == self._term.history.cursor
+            return self._has_state and sizes == [1] and is_level and not self._cover.following
         narrows = end.resize and self._term.wanted_machines == 1 and 1 in sizes
         return self._has_state and (narrows or (bool(end.leaving) and sizes == [1]))
 
@@ -217,7 +224,8 @@ class Running:
         is_matched = term.history.is_matched(step, self._tally.admitted_at.values())
         if is_matched and term.history.matching.upto < step:
             return Matched(step)
-        term.roster.replace_slow([each for each in machines if each.id in end.leaving], machines)
+        if not end.has_notice:
+            term.roster.replace_slow([x for x in machines if x.id in end.leaving], machines)
         term.unbegun = step
         return end
 
@@ -255,6 +263,13 @@ class Running:
         term = self._term
         if ends_unmatched(term.history):
             return None  # A copy could not match the last pass, so all would be replayed again.
+        if self._has_leavers(step):
+            is_calm = term.checkpoint_schedule.step is None and not self._cover.owes_passes
+            is_calm |= term.roster.going.issubset(self._cover.following)
+            if is_calm and self._heirs_are_ready:
+                return self._departure()
+            if not departures.can_wait(term, self._cover.lateness.usual_s):
+                return self._departure()
         if self._resizing and step == term.history.cursor:
             return EndOfView(f"resizing to {term.wanted_machines} machines", resize=True)
         if step == term.history.cursor and shards.should_move(term.history, self._view):
@@ -265,11 +280,41 @@ class Running:
         is_free = step == term.history.cursor and not self._needs_all(step)
         return self._swap() if is_free else None
 
+    def _has_leavers(self, step: int) -> bool:
+        term = self._term
+        ends = term.stop_requested or step in (term.history.limit, term.roster.policy.until)
+        return bool(term.roster.going) and not ends and self._parting is None
+
+    def _departure(self) -> EndOfView:
+        going = tuple(sorted(self._term.roster.going))
+        addresses = ", ".join(self._term.members[agent].address for agent in going[:3])
+        reason = f"{addresses}{' and others' * (len(going) > 3)} left with notice"
+        return EndOfView(reason, planned=True, leaving=going, has_notice=True)
+
+    def _review_notices(self) -> EndOfView | None:
+        """Ends the view within a step if its leavers have no state, or would not see its end."""
+        term, cover, step = self._term, self._cover, self._term.directive.step
+        departures.review(term)
+        if not self._has_leavers(step):
+            return None
+        going, elapsed_s = term.roster.going, term.port.now() - self._opened_at
+        self._heirs_are_ready = term.prepare_next_view(resize=False)
+        if going <= term.saved_for:
+            return self._departure()
+        is_late = departures.outlasts_notice(term, cover.lateness.usual_s, elapsed_s)
+        if self._all_voted or not is_late:
+            return None
+        may_cover = cover.is_on(step) and not cover.recalls(step) and cover.may_lose(going)
+        if may_cover and step > self._view.start and not term.directive.save:
+            reason = "the others cover for machines whose notice is short"
+            return EndOfView(reason, planned=True, late=tuple(sorted(going)))
+        return self._departure()
+
     def _swap(self) -> EndOfView | None:
         """Ends the view if spares should take the places of machines that stay slow."""
         term = self._term
         slow = term.pace.to_swap(term.port.now() - term.roster.policy.machine_timeout_s)
-        if not slow or self._cover.following:  # A follower may owe passes.
+        if not slow or term.roster.going or self._cover.following:  # A follower may owe passes.
             return None
         leaving = term.roster.replace_slow(slow, self._view.machines)
         is_sure = leaving and term.pace.are_proven_slow(leaving)

@@ -46,6 +46,9 @@ class Term:
         self.roster.note_slow(self.pace.was_slow())
         self.invitations = Invitations()
         self.stop_requested = False
+        self.saves_for_notice = False  # Only notices have asked for that stop. See `departures`.
+        self.saved_for: set[int] = set()  # The members with notice that hold nothing unsaved.
+        self.saved_entries = 0  # The length of the ledger at its last checkpoint.
         self.stop_tried: int | None = None  # The first step of a view that a stop has waited for.
         self.unbegun: int | None = None  # The next step, until a directive lets workers begin it.
         self.sharing = Sharing.WORKS
@@ -57,6 +60,7 @@ class Term:
         """Call when the ledger has a new view or a halt."""
         view = None if self.history.halt else self.history.view
         self.members = {machine.id: machine for machine in view.machines} if view else {}
+        self.released: set[int] = set()  # Those that have left with notice in this view.
         self.pace.enter_view(view)
         self.checkpoint_schedule.forget_all_but(self.roster.heartbeats)
 
@@ -77,6 +81,12 @@ class Term:
     def balances(self) -> bool:
         """Whether the program passed `balance=True` to `join`."""
         return self.history.start is not None and self.history.start.balance
+
+    def note_program(self) -> None:
+        """Tells the roster at which sizes the program that the ledger has can run."""
+        start = self.history.start
+        self.roster.may_shrink = self.balances
+        self.roster.fixed_slots = bool(start and start.settings.slots)
 
     def prepare_next_view(self, *, resize: bool) -> bool:
         """Invites the spares that a view made now would have. Returns whether they are ready."""

@@ -9,6 +9,7 @@ from samestep.core.entries import View
 from samestep.core.messages.agents import (
     Action,
     Directive,
+    Drain,
     Evict,
     ExitOrder,
     FromLeader,
@@ -38,6 +39,7 @@ class Directives:
             case Directive():
                 self._hear(message, None, relay=True)
             case HeartbeatReply():
+                self._heartbeats.answered_at = self._port.now()
                 self._hear(message.directive, message.view, relay=False)
                 if message.discard and self._has_served and message.directive == context.directive:
                     self._port.disk.discard(message.discard, message.needed, message.before)
@@ -60,6 +62,8 @@ class Directives:
                 context.note_progress()
             case MetricRows():
                 context.rows.hear(message, context.directive.view)
+            case Drain():
+                self._heartbeats.drain(message.within_s)
             case ExitOrder():
                 self._port.leave(message)
 
@@ -130,8 +134,6 @@ class Directives:
             if last is not None:  # Otherwise it keeps those that it has started on invitation.
                 context.local_workers.dismiss()
             self._heartbeats.failure = None
-            if self._heartbeats.asks_to_stop:  # It had lost its place by the time that it asked.
-                self._heartbeats.request_stop()
         elif self._heartbeats.failure is None:
             ranks = ranks_by_place(view)[place]
             context.local_workers.arrange(view, ranks, step, continuous=continuous)

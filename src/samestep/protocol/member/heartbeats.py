@@ -5,7 +5,7 @@ a steady rate, and also at once when something happens that the leader should ac
 """
 
 from samestep.core.entries import Machine, Policy
-from samestep.core.errors import Exit
+from samestep.core.errors import DEPARTURE, Exit
 from samestep.core.messages.agents import (
     Action,
     Activity,
@@ -23,6 +23,7 @@ from samestep.protocol.member.context import Context
 from samestep.protocol.member.worker import Phase
 
 IDLE_S = 0.5  # A machine is idle once all of its workers have waited this long with no progress.
+_UNANSWERED = 3  # A spare with notice goes unbidden after so many heartbeats without a reply.
 
 
 class Heartbeats:
@@ -37,12 +38,13 @@ class Heartbeats:
         self._context, self._port = context, context.port
         self._unreachable: set[int] = set()
         self._saved: Saved | None = None
-        self.asks_to_stop = self._was_idle = False
+        self.is_drained = self._was_idle = False
+        self._gone_at: float | None = None  # When its notice runs out.
         self._slow_disk = (
             False  # It stays set, or the leader could try slow disks in turn for ever.
         )
         self._number, self._sent_at = 0, self._port.now()
-        self._awake_since = self._worked_at = self._sent_at
+        self._awake_since = self._worked_at = self.answered_at = self._sent_at
 
     def tick(self) -> None:
         """Sends a heartbeat if one is due, or if the machine has just become idle."""
@@ -52,6 +54,12 @@ class Heartbeats:
         period_s = min(policy.heartbeat_s, self.own_policy.heartbeat_s)
         if self._port.now() - self._sent_at >= period_s or (self._idle() and not self._was_idle):
             self.send()
+        if self._gone_at is not None and self._context.place is None:
+            patience_s = _UNANSWERED * period_s
+            if self._context.pieces.stock:  # A new leader may need them.
+                patience_s = policy.machine_timeout_s
+            if self._port.now() - self.answered_at > patience_s:
+                self._port.leave(ExitOrder(Exit.STOPPED, DEPARTURE))
 
     def send(self) -> None:
         now, policy = self._port.now(), self._context.policy
@@ -90,7 +98,7 @@ class Heartbeats:
     def _link_failed(self, machine: Machine, trouble: str) -> None:
         view, me, workers = self._context.view, self._context.me, self._context.local_workers.all
         following = self._context.directive.following
-        needed = view.machines + view.donors if view else ()
+        needed = view.machines + view.donors * (self._context.step <= view.start) if view else ()
         if view and (moves := self._context.moves):  # A source may leave once it has given all.
             needed += (*moves.asked.values(), *{me}.intersection(view.piece_sources))
         needed = tuple(each for each in needed if each.id not in following)
@@ -104,13 +112,17 @@ class Heartbeats:
         self._saved = saved
         self.send()
 
-    def request_stop(self) -> None:
-        """Asks the leader to stop the job. An agent that has no place in it just leaves."""
-        if self._context.place is None:
-            self._port.leave(ExitOrder(Exit.STOPPED, "stopped on request"))
-        else:
-            self.asks_to_stop = True
+    def take_notice(self, within_s: float) -> None:
+        """The machine will be gone by then. See `protocol.leader.departures`."""
+        gone_at = self._port.now() + within_s
+        if self._gone_at is None or gone_at < self._gone_at:
+            self._gone_at = gone_at
             self.send()
+
+    def drain(self, within_s: float) -> None:
+        """A notice after which nobody should start the agent again."""
+        self.is_drained = True
+        self.take_notice(within_s)
 
     def forget_trouble(self) -> None:
         """Call on entering a new view."""
@@ -141,7 +153,7 @@ class Heartbeats:
             saved=self._saved,
             learned=self.learned,
             delays=borders.coded(self._port.data.delays(), context.view),
-            stop=self.asks_to_stop,
+            notice_s=None if self._gone_at is None else self._gone_at - self._port.now(),
             slow_disk=self._slow_disk,
             job=self._port.disk.job,
             was_spare=self._port.disk.spare,

@@ -74,5 +74,5 @@ class Member:
         """A chunk of that attempt, from the agent with that id, did not match its checksum."""
         self._peers.damaged(*attempt, sender)
 
-    def request_stop(self) -> None:
-        self.heartbeats.request_stop()
+    def take_notice(self, within_s: float) -> None:
+        self.heartbeats.take_notice(within_s)

@@ -1,0 +1,55 @@
+"""The file by which `samestep drain` gives notice to the agent that has locked a folder.
+
+It needs no secret, no leader and no pid, so it also serves another container that has the folder.
+"""
+
+import threading
+import time
+from asyncio import AbstractEventLoop
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+
+from samestep.core.errors import UsageError, trying_to
+from samestep.system.lock import is_locked
+
+_FILE = "notice"
+_POLL_S = 0.2
+
+
+def listen(folder: Path, loop: AbstractEventLoop, hear: Callable[[float], None]) -> None:
+    """Calls `hear` with each notice's seconds. A thread looks, since the disk may hang."""
+    file = folder / _FILE
+
+    def watch() -> None:
+        while True:
+            time.sleep(_POLL_S)
+            # The file is empty for a moment, and the agent's event loop may have closed.
+            with suppress(OSError, ValueError, RuntimeError):
+                if file.exists():
+                    loop.call_soon_threadsafe(hear, float(file.read_text()) - time.time())
+                    file.unlink()
+
+    with suppress(OSError):
+        file.unlink()  # It was meant for an earlier agent.
+    threading.Thread(target=watch, name="notice", daemon=True).start()
+
+
+def drain(folder: Path, within_s: float) -> bool:
+    """Returns once the agent has exited, or False if there is none.
+
+    `folder` is the agent's own, or that of its launcher.
+    """
+    live = [each for each in sorted(folder.glob("agent-*/")) if is_locked(each)]
+    if len(live) > 1:
+        raise UsageError(f"{folder} has {len(live)} agents. Name one, as in --dir {live[0]}")
+    if not live and ((folder / "run.json").exists() or not is_locked(folder)):
+        return False
+    home, end = live[0] if live else folder, time.time() + within_s
+    with trying_to(f"give notice in {home}"):
+        while is_locked(home):
+            if not (home / _FILE).exists():  # An agent that was starting has thrown it away.
+                (home / _FILE).write_text(repr(end))
+            time.sleep(_POLL_S / 2)
+        (home / _FILE).unlink(missing_ok=True)
+    return True

@@ -1,0 +1,159 @@
+"""What the leader does about machines that have had notice, and say so in their heartbeats.
+
+    The machine is                         It goes
+    a spare                                at once
+    a member that the job can do without   between two steps, once its heir has started the program
+    ...whose notice is shorter than that   between two steps, with or without an heir
+    ...or shorter than the step            now, and the others take its slots
+    one of too few, or has the last state  when the job has saved, as for a stop
+
+After that save a pool waits for machines, a job with enough spares goes on, and any other halts.
+A machine that has left the view stays while another is fetching from it, or while it has the last
+copy of the checkpoint that a resume would use.
+
+No entry of the ledger records a notice. A machine that goes too soon is an ordinary fault.
+"""
+
+from math import inf
+
+from samestep.core.entries import StateSource, View
+from samestep.core.errors import DEPARTURE, Exit
+from samestep.core.messages.agents import ExitOrder, Heartbeat
+from samestep.core.shards.placement import holders
+from samestep.protocol.leader.carried import is_needed_by_all
+from samestep.protocol.leader.recovery import latest_restore, newest_checkpoint
+from samestep.protocol.leader.term import Term
+
+_HAND_OVER_STEPS = 0.25  # What a machine needs after the commit, for its pass and its pieces.
+_WAITING_STEPS = 2  # With notice for so many more steps, it waits for a better moment.
+
+
+def review(term: Term) -> None:
+    """Says which members the next view is to leave out, or asks for a save."""
+    roster = term.roster
+    leaving = roster.notices.keys() & term.members.keys()
+    term.saved_for &= leaving
+    if leaving <= term.saved_for or term.stop_requested:
+        roster.going = set(term.saved_for)
+        return
+    is_enough = _has_enough_without(term, leaving)
+    heard = term.member_heartbeats
+    holding = {each.machine.id for each in heard if each.holds is not None}
+    keeps_state = bool(holding.difference(leaving, term.directive.following))
+    keeps_state = keeps_state and not _goes_back_for_heirs(term)
+    if not holding and (is_enough or roster.policy.pool):
+        term.saved_for = leaving  # There is nothing to save.
+    elif not (is_enough and keeps_state):
+        term.stop_requested = term.saves_for_notice = True
+    ends = term.directive.step == term.history.limit or any(each.loop.left for each in heard)
+    roster.going = set(term.saved_for) if term.stop_requested or ends else leaving
+
+
+def outlives_save(term: Term) -> bool:
+    """Call when a stop is about to halt the job. Returns whether it goes on, or waits, instead."""
+    roster, until = term.roster, term.roster.policy.until
+    if not (term.stop_requested and term.saves_for_notice):
+        return False
+    if until is not None and term.directive.step >= until:
+        return False
+    leaving = roster.notices.keys() & term.members.keys()
+    if not (roster.policy.pool or _has_enough_without(term, leaving)):
+        return False
+    term.saved_for, roster.going = leaving, set(leaving)
+    term.stop_requested = term.saves_for_notice = False
+    return True
+
+
+def can_wait(term: Term, step_s: float) -> bool:
+    """Call between two steps."""
+    return _notice_s(term) > _WAITING_STEPS * step_s + _hand_over_s(term, step_s)
+
+
+def outlasts_notice(term: Term, step_s: float, elapsed_s: float) -> bool:
+    """Whether a contributor is likely to be gone before this step ends."""
+    left_s = _notice_s(term, but=term.directive.following)
+    return left_s < max(step_s - elapsed_s, 0.0) + _hand_over_s(term, step_s)
+
+
+def release(term: Term, step: int, *, is_short: bool = False) -> None:
+    """Sends away those that have nothing left to hand over. Call with no entry on its way.
+
+    `is_short` means that the job waits for machines, so that nobody could take anything over.
+    """
+    roster = term.roster
+    for agent in [*roster.notices]:
+        if agent in term.members and not (is_short and agent in term.saved_for):
+            continue
+        heartbeat = roster.heartbeats[agent]
+        if not is_short and _is_source(term, heartbeat, step):
+            continue
+        is_unshared = agent in term.members and term.port.entries_everywhere() < term.saved_entries
+        has_time = roster.notices[agent] > term.port.now()
+        if has_time and (is_unshared or _has_last_copy(term, heartbeat)):
+            continue
+        term.port.send(agent, ExitOrder(Exit.STOPPED, DEPARTURE))
+        term.released.add(agent)
+        roster.forget(agent)
+
+
+def _has_enough_without(term: Term, leaving: set[int]) -> bool:
+    roster, view = term.roster, term.history.view
+    term.note_program()
+    before, roster.going = roster.going, leaving
+    members = view.job_machines if view and term.members else ()
+    machines = roster.choose_machines(members, term.wanted_machines, resize=False)
+    roster.going = before
+    return not isinstance(machines, str)
+
+
+def _goes_back_for_heirs(term: Term) -> bool:
+    """Whether a new worker would send the job back to a checkpoint, which should then be fresh."""
+    members = tuple(term.members.values())
+    return is_needed_by_all(term.history, term.roster.policy) and bool(term.roster.spares(members))
+
+
+def _notice_s(term: Term, but: tuple[int, ...] = ()) -> float:
+    notices = term.roster.notices
+    ends = (notices[agent] for agent in term.roster.going.difference(but) if agent in notices)
+    return min(ends, default=inf) - term.port.now()
+
+
+def _hand_over_s(term: Term, step_s: float) -> float:
+    return max(_HAND_OVER_STEPS * step_s, term.roster.policy.heartbeat_s)
+
+
+def _is_source(term: Term, heartbeat: Heartbeat, step: int) -> bool:
+    """Whether a member may have yet to get from it what the view's first step needs."""
+    view, machine = term.history.view, heartbeat.machine
+    if view is None or not term.members or step > view.start:
+        return False
+    if machine in view.donors:
+        return True
+    stock = view.shards.stock if view.shards else ()
+    given = next((each.pieces for each in stock if each.machine == machine), ())
+    return bool(given) and not _have_arrived(term, view, given)
+
+
+def _have_arrived(term: Term, view: View, pieces: tuple[int, ...]) -> bool:
+    assert view.shards is not None
+    heard = (term.roster.heartbeats.get(machine.id) for machine in view.machines)
+    is_live = view.source is StateSource.LIVE
+    held = [{*x.pieces} if x and x.view == view.number and is_live else set() for x in heard]
+    places = holders(view.shards.placement)
+    return all(piece in held[place] for piece in pieces for place in places[piece])
+
+
+def _has_last_copy(term: Term, heartbeat: Heartbeat) -> bool:
+    """If so, it has the others make a checkpoint."""
+    history, roster, agent = term.history, term.roster, heartbeat.machine.id
+    if history.view is None or history.view.shared:
+        return False
+    staying = {x: each for x, each in roster.heartbeats.items() if x not in roster.notices}
+    last = latest_restore(history, roster.policy, term.member_heartbeats)
+    own = newest_checkpoint(history, {agent: heartbeat}, 0, last)
+    if own is None or newest_checkpoint(history, staying, own[0].step, last):
+        return False
+    is_made = newest_checkpoint(history, staying, own[0].step, history.cursor) is not None
+    if not is_made and term.checkpoint_schedule.step is None:
+        term.checkpoint_schedule.hasten()
+    return True
