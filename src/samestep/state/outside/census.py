@@ -83,14 +83,14 @@ def leaves_of(value: Any) -> Leaves | None:
             if len(todo) + items.size > MOST_ITEMS + 1:
                 return None
             todo += (((*steps, at), item) for at, item in enumerate(items.all()))
-            each = Opened(type(each), items.size)
+            each = Opened(type(each), items.shape())
         found.append((steps, each))
     return found
 
 
 class Opened(NamedTuple):
     kind: type
-    size: int
+    shape: tuple[int, int]
 
 
 def patiently(read: Callable[[], Any]) -> Any:

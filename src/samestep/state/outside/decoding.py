@@ -22,7 +22,7 @@ from samestep.state.outside.census import Path
 from samestep.state.outside.encoding import NATIVE_BASES, loaded, native_base
 from samestep.state.outside.interpreter import CannotSave
 from samestep.state.outside.parts import QUEUES, iterators, kind_of
-from samestep.state.outside.parts.base import PLACE, Items
+from samestep.state.outside.parts.base import PLACE, Items, Members
 from samestep.state.outside.parts.objects import set_attribute
 from samestep.state.outside.plain import Node, plain_value, raw_dtype
 from samestep.state.outside.saved import Saved
@@ -56,9 +56,14 @@ class Decoder:
                 key = self._label, number
                 self._built[key] = self._new(rest, key)
                 return self._built[key]
-            case ["items" | "tuple" | "frozenset" as tag, items]:
-                kind = {"items": list, "tuple": tuple, "frozenset": frozenset}[tag]
-                return kind(map(self._value, items))
+            case ["items", items]:
+                return list(map(self._value, items))
+            case ["items", items, layout]:
+                members = Members(map(self._value, items))
+                members.layout = layout
+                return members
+            case ["tuple" | "frozenset" as tag, *rest]:
+                return _frozen(tuple if tag == "tuple" else frozenset, self._value(["items", *rest]))
             case ["slice", numbers]:
                 return slice(*self._value(numbers))
             case ["elements", dtype, shape, pieces]:
@@ -81,16 +86,15 @@ class Decoder:
 
     def _new(self, node: Node, key: tuple[str, int]) -> Any:
         match node:
-            case ["object", kind, option, items, attributes]:
+            case ["object", kind, option, items, attributes, *layout]:
                 self._built[key] = value = _allocate(self._value(kind), self._value(option))
                 if items is not None:
-                    Items(value).fill(list(map(self._value, items)))
+                    Items(value).fill(self._value(["items", items, *layout]))
                 if attributes is None:
                     object.__setattr__(value, "__dict__", value)
                 return self._with(value, attributes or {})
-            case ["record", kind, items]:
-                base: Any = tuple if issubclass(kind := self._value(kind), tuple) else frozenset
-                return base.__new__(kind, map(self._value, items))
+            case ["record", kind, *rest]:
+                return _frozen(self._value(kind), self._value(["items", *rest]))
             case ["array", content, axes]:
                 return _in_order(self._value(content), axes, lambda each: each.copy())
             case ["tensor", content, axes, [on_device, is_parameter, is_trained], grad, attributes]:
@@ -139,6 +143,12 @@ class Decoder:
             put = partial(kind.put, value, key, self._value(node))
             self._moves.append(put) if key == PLACE else put()
         return value
+
+
+def _frozen(kind: type, items: list[Any]) -> Any:
+    base: Any = tuple if issubclass(kind, tuple) else frozenset
+    Items(value := base.__new__(kind, items)).arrange(items)
+    return value
 
 
 def _allocate(kind: type, option: Any) -> Any:

@@ -93,13 +93,13 @@ class Encoder:
             return node
         kind = type(value)
         if kind is Items:
-            return ["items", self._nodes(value)]
+            return self._items(value)
         if kind is Elements:
             return self._elements(self._sampler.readable(value.array))
         if kind is containers.Drawn:
             return self._node(value.state)
         if kind in (tuple, frozenset):
-            return [kind.__name__, self._nodes(Items(value))]
+            return [kind.__name__, *self._items(Items(value))[1:]]
         if kind is slice:
             return ["slice", self._node((value.start, value.stop, value.step))]
         if value is UNREADABLE:
@@ -116,6 +116,9 @@ class Encoder:
         number = len(self._written) - self._before
         self._written[id(value)] = ["same", self._label, number], value
         return ["new", number, *self._new(value)]
+
+    def _items(self, items: Items) -> list[Node]:
+        return ["items", self._nodes(items), *(items.layout() if self._whole else ())]
 
     def _nodes(self, items: Items) -> list[Node]:
         self._tries -= 1
@@ -205,11 +208,11 @@ class Encoder:
             raise CannotSave
         option = value.default_factory if base is defaultdict else base is deque and value.maxlen
         if is_a(value, tuple | frozenset):
-            return ["record", self._node(kind), self._nodes(Items(value))]
+            return ["record", self._node(kind), *self._items(Items(value))[1:]]
         head = ["object", self._node(kind), self._node(option)]
-        items = self._nodes(Items(value)) if is_a(value, BASES) else None
+        items, *layout = self._items(Items(value))[1:] if is_a(value, BASES) else [None]
         attributes = attributes_of(value)
-        return [*head, items, None if attributes is value else self._pairs(attributes)]
+        return [*head, items, None if attributes is value else self._pairs(attributes), *layout]
 
     def _array(self, value: Any) -> list[Node]:
         array, torch = self._sampler.readable(value), imported_torch()

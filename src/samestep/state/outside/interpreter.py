@@ -1,8 +1,8 @@
 """What CPython keeps of a running program, and gives no way to read or set.
 
 That is the iterator of a `for`, a function's variables before Python 3.13, and the fields of
-iterators such as `enumerate`. No other module touches the interpreter's memory. On a Python whose
-layouts are not known, each function raises `CannotSave`.
+iterators such as `enumerate`. Only this module and `set_tables.py` touch the interpreter's memory.
+On a Python whose layouts are not known, each function raises `CannotSave`.
 """
 
 import ctypes

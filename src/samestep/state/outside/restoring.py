@@ -108,9 +108,9 @@ def _since(data: bytes) -> int:
 def _are_apart(part: list[Change], whole: list[Change]) -> bool:
     """Whether a list is a rank's own: the step function fills it, or the two end otherwise."""
     match part, whole:
-        case _, [Change(is_bodys=True, node=["items", _])]:
+        case _, [Change(is_bodys=True, node=["items", *_])]:
             return True
-        case [Change(node=["items", [*ours]])], [Change(node=["items", [*theirs]])]:
+        case [Change(node=["items", [*ours], *_])], [Change(node=["items", [*theirs], *_])]:
             is_plain = b"\xa3new" not in msgspec.msgpack.encode(ours)
             return is_plain and len(ours) < len(theirs) and ours[-1:] not in ([], theirs[-1:])
     return False

@@ -23,6 +23,7 @@ from samestep.state.outside.parts import containers, kind_of, objects
 from samestep.state.outside.parts.base import BASES, Elements, Items
 from samestep.state.outside.plain import NOT_PLAIN, plain_node
 from samestep.state.outside.saved import Saved
+from samestep.state.outside.set_tables import mark_of_table
 from samestep.state.tensors import view_of
 
 _MOST_VALUES = 256
@@ -102,7 +103,7 @@ class Sampler:
             elif type(each) is Items or is_a(each, BASES):
                 items = each if type(each) is Items else Items(each)
                 todo += items.ends()
-                yield False, items.size
+                yield False, items.shape()
             elif (inner := self._inside(each)) is not None:
                 todo += inner.values()
                 yield type(kind_of(each)) is objects.Instance, None
@@ -128,7 +129,7 @@ class Sampler:
             if type(each) is Elements:
                 return self._of_array(each.array, whole=True)
             if type(each) in (Items, containers.Drawn):
-                return each.all() if type(each) is Items else each.state
+                return (each.shape(), each.all()) if type(each) is Items else each.state
             if is_a(each, tuple | frozenset):
                 return Items(each).all()
             if (node := plain_node(each)) is not NOT_PLAIN:
@@ -152,6 +153,8 @@ class Sampler:
                     total.update(_packed(group))
                 elif kind in (tuple, list, dict, set):
                     total.update(_packed(list(map(len, group))))
+                    if kind is set:
+                        total.update(_packed(list(map(mark_of_table, group))))
                     if kind is not tuple:
                         fresh = dict(zip(map(_address, group), group, strict=True))
                         group = list(map(fresh.get, filterfalse(seen.__contains__, fresh)))

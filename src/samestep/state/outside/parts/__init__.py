@@ -39,7 +39,7 @@ QUEUES = queue.SimpleQueue, queue.Queue, queue.LifoQueue, queue.PriorityQueue
 NO_DATA = threading.Thread, Handler, io.IOBase
 _IMMUTABLE = Enum, int, float, complex, str, bytes, tuple, frozenset
 _PLAIN_OBJECTS = SimpleNamespace, Namespace, UserDict, UserList, DictReader
-_GLOBALS = objects.Globals()
+_GLOBALS, _FOREIGN = objects.Globals(), foreign.Iterator()
 
 
 def is_ours(value: Any) -> bool:
@@ -54,7 +54,7 @@ def kind_of(value: Any) -> Kind | None:
     if exact is GeneratorType:
         code = value.gi_code
         if not (is_own(code) or code.co_qualname == "tqdm.__iter__"):
-            return None
+            return _FOREIGN
     elif is_a(value, type | ModuleType) and not is_own_code(value):
         return None
     kind = _kind(exact)
@@ -68,6 +68,7 @@ def _kind(kind: type) -> Kind | None:
     randoms = random.Random, np.random.Generator, np.random.RandomState, torch and torch.Generator
     is_plain_object = issubclass(kind, _PLAIN_OBJECTS) or any(map(is_own_code, kind.__mro__))
     is_compressed = kind.__module__ in streams.COMPRESSED and issubclass(kind, io.IOBase)
+    is_librarys_iterator = any("__next__" in vars(each) for each in kind.__mro__)
     choices = [
         (str(kind.__module__).startswith("samestep.") or issubclass(kind, _IMMUTABLE), None),
         (issubclass(kind, dict | list | deque | set), containers.Container(by_key=True)),
@@ -93,5 +94,6 @@ def _kind(kind: type) -> Kind | None:
         (is_plain_object and not issubclass(kind, NO_DATA), objects.Instance()),
         (kind is np.random.SeedSequence, foreign.Seeds()),
         (kind is type(reader(())), foreign.Rows()),
+        (is_librarys_iterator and not issubclass(kind, NO_DATA), _FOREIGN),
     ]
     return next((found for fits, found in choices if fits), None)

@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 from samestep.state.outside.interpreter import CannotSave
 from samestep.state.outside.kinds import is_a
 from samestep.state.outside.saved import Saved
+from samestep.state.outside.set_tables import Layout, lay_out, layout_of, mark_of_table
 
 # A key is a variable's or an attribute's name, "[" and a dict's key, or a word in brackets.
 CONTENT = "(content)"
@@ -24,6 +25,12 @@ MOST_ITEMS = 1000  # A larger container is compared and saved as one value.
 _END_ITEMS = 32
 
 
+class Members(list[Any]):
+    """Those of a set, in its order."""
+
+    layout: Layout
+
+
 class Items:
     """What a container holds. Reading it calls none of a subclass's methods."""
 
@@ -36,6 +43,14 @@ class Items:
         """A dict gives its keys, and then its values."""
         values = self.base.values(self._container) if is_a(self._container, dict) else ()
         return [*self.base.__iter__(self._container), *values]
+
+    def layout(self) -> list[Layout]:
+        """A set has one, and no other container does."""
+        return [layout_of(self._container)] if self.base in (set, frozenset) else []
+
+    def shape(self) -> tuple[int, int]:
+        """Its size, and a mark of its layout."""
+        return self.size, mark_of_table(self._container) if self.base in (set, frozenset) else 0
 
     def ends(self) -> list[Any]:
         """A few values from each end."""
@@ -56,6 +71,12 @@ class Items:
                 base.__setitem__(container, key, item)
         else:
             (base.update if base is set else base.extend)(container, items)
+        self.arrange(items)
+
+    def arrange(self, items: list[Any]) -> None:
+        """It holds these already."""
+        if type(items) is Members and self.base in (set, frozenset):
+            lay_out(self._container, items, items.layout)
 
 
 class Elements(NamedTuple):
