@@ -214,6 +214,16 @@ def test_a_mistake_is_refused_by_name(shell, args, env, code, words):
 
 
 @slow
+def test_a_late_change_by_a_lone_workers_callback_is_refused(shell):
+    """No other rank would show it. The first steps wait, so that their rows come one by one."""
+    loop = "if n < 8: time.sleep(0.1)"
+    args = "--steps", 40, "--loop", loop, "--callback", "if n == 30: state['w'] += 1"
+    args += "--start", "state['large'] = np.ones(1 << 23)"  # Checks by the clock are then rare.
+    err = start(shell, "--workers", 1, args=args).ends_with(4).err
+    assert "`job.on_metrics` changed the state's key 'w'" in err
+
+
+@slow
 def test_replay_delivers_nothing_and_a_fork_gets_all_steps_under_its_own_id(shell):
     start(shell).ends_with(0)
     parent = logged(shell)[0].job

@@ -23,7 +23,7 @@ TEXTS = ".csv", ".json", ".jsonl", ".log", ".txt"
 TIMED = {"trainer_class"}  # Its files have the time in them.
 BY_WORLD_SIZE = {"rank_shards"}  # Its data depend on the world size.
 CARRIED = {  # What the job names. No other program is warned at.
-    "activation_hooks": "sizes",
+    "activation_hooks": "batches, sizes",
     "caches": "features.centre, features.known",
     "callbacks": "trainer.callbacks[0].losses",
     "collects_rows": "rows",
@@ -43,8 +43,8 @@ CARRIED = {  # What the job names. No other program is warned at.
     "torch_by_hand": "running",
     "trainer_class": "the count in enumerate()",
 }
-# They print what a library keeps for them: a `DataLoader`'s place, and the counts of `lru_cache`.
-PRINT_A_LIBRARYS = {"activation_hooks", "caches"}
+# It prints what a library keeps for it: the counts of `lru_cache`.
+PRINT_A_LIBRARYS = {"caches"}
 
 
 def words_and_numbers(text):

@@ -13,15 +13,27 @@ from tests.state.test_restored_data import program  # noqa: F401
 
 # How a process begins, what a pass does once, and where that shows.
 EFFECTS = {
-    "a variable": ("os.environ.pop('MODE', 0)", "os.environ['MO' + 'de'.upper()] = '3'", "os.getenv('MODE')"),
-    "an unset variable": ("os.environ['MODE'] = '1'", "del os.environ['MODE']", "os.getenv('MODE')"),
+    "a variable": (
+        "os.environ.pop('MODE', 0)",
+        "os.environ['MO' + 'de'.upper()] = '3'",
+        "os.getenv('MODE')",
+    ),
+    "an unset variable": (
+        "os.environ['MODE'] = '1'",
+        "del os.environ['MODE']",
+        "os.getenv('MODE')",
+    ),
     "an update": ("os.environ['MODE'] = '1'", "os.environ.update(MODE='2')", "os.getenv('MODE')"),
     "a folder": ("os.chdir(TOP); os.makedirs('a', exist_ok=True)", "os.chdir('a')", "os.getcwd()"),
     "NumPy's errors": ("np.seterr(over='warn')", "np.seterr(over='raise')", "np.geterr()"),
     "a level": ("log = logging.getLogger('x'); log.setLevel(0)", "log.setLevel(40)", "log.level"),
     "a module": ("heapq.mode = 0", "heapq.mode += 2", "heapq.mode"),
     "in a function": ("c = decimal.Context()\ndef f(): c.prec = 3", "f()", "c.prec"),
-    "behind an object": ("a = types.SimpleNamespace(c=decimal.Context())", "a.c.prec = 3", "a.c.prec"),
+    "behind an object": (
+        "a = types.SimpleNamespace(c=decimal.Context())",
+        "a.c.prec = 3",
+        "a.c.prec",
+    ),
     "torch's dtype": (
         "torch.set_default_dtype(torch.float32)",
         "torch.set_default_dtype(torch.float64)",
@@ -77,12 +89,12 @@ LOADERS = {
     "in a cycle": "itertools.cycle(Loader(range(8), 2))",
     "behind a generator": "(batch for batch in Loader(range(99), 2))",
     "counted": "enumerate(Loader(range(99), 2))",
-    "to its end": "itertools.chain([0], Loader(range(2)), range(99))",
+    "with workers": "iter(Loader(range(99), 2, num_workers=1))",
 }
 
 
 @pytest.mark.parametrize("case", LOADERS)
-def test_a_loader_goes_on_where_it_was_or_is_named(program, case):
+def test_a_loader_goes_on_where_it_was(program, case):
     pytest.importorskip("torch")
     program.write(f"{LOADER}x = {LOADERS[case]}", "see(next(x))").assert_resumes()
 

@@ -50,7 +50,10 @@ THINNED = "set(range(999)); s -= set(range(999)) - set(range(0, 999, 64))"
 SETS = {
     "a member that is put back": ("s = set(range(5))", "see(x := s.pop()); s.add(x)"),
     "a large one": ("s = set(range(2000))", "see(x := s.pop()); s.add(x)"),
-    "one of many": ("a = [{1, 2, 3, 4} for _ in range(2000)]", "see(x := a[999].pop()); a[999].add(x)"),
+    "one of many": (
+        "a = [{1, 2, 3, 4} for _ in range(2000)]",
+        "see(x := a[999].pop()); a[999].add(x)",
+    ),
     "a new one": ("s = None", f"if not n: s = {THINNED}\ns.add(7 * n); see(s.pop(), s)"),
     "a frozen one": ("f = None", f"if not n: s = {THINNED}; f = frozenset(s); del s\nsee(n, f)"),
     "texts": ("s = set(map(str, range(99)))", "s.add(f'{n}.'); see(s.pop(), s.pop())"),

@@ -24,7 +24,7 @@ from samestep.state.outside.census import (
 from samestep.state.outside.encoding import Encoder
 from samestep.state.outside.interpreter import ABSENT, CannotSave
 from samestep.state.outside.kinds import is_a, is_own_code, is_scratch
-from samestep.state.outside.parts import containers, is_ours, iterators, objects, running
+from samestep.state.outside.parts import containers, is_ours, iterators, objects, process, running
 from samestep.state.outside.parts.base import (
     CANNOT_BE_SET,
     HOOKS,
@@ -75,6 +75,8 @@ class Reads(NamedTuple):
     variables: Collection[str] = ()
 
     def cover(self, owner: Any, kind: Kind | None, key: str) -> bool:
+        if type(kind) is process.Process:
+            return True
         if type(owner) is FrameType:
             return key in self.variables
         is_named = key in self.names or not key.isidentifier() or type(kind) is running.Generator

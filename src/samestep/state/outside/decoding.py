@@ -63,7 +63,9 @@ class Decoder:
                 members.layout = layout
                 return members
             case ["tuple" | "frozenset" as tag, *rest]:
-                return _frozen(tuple if tag == "tuple" else frozenset, self._value(["items", *rest]))
+                return _frozen(
+                    tuple if tag == "tuple" else frozenset, self._value(["items", *rest])
+                )
             case ["slice", numbers]:
                 return slice(*self._value(numbers))
             case ["elements", dtype, shape, pieces]:

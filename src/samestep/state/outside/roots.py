@@ -10,7 +10,7 @@ from samestep.state.outside.frames import open_loops, running_frames
 from samestep.state.outside.hooks import global_hooks
 from samestep.state.outside.interpreter import IS_KNOWN
 from samestep.state.outside.kinds import living
-from samestep.state.outside.parts import iterators, objects, running
+from samestep.state.outside.parts import iterators, objects, process, running
 from samestep.state.outside.parts.base import HOOKS, Kind, Parts
 from samestep.state.outside.saved import Saved
 from samestep.state.tensors import is_tensor
@@ -48,7 +48,8 @@ def find_roots(relative: Relative) -> tuple[dict[str, Root], set[int]]:
         roots[f"{label} {counts[label]}"] = root
 
     # A checkpoint may be asked for while the step function waits for a result.
-    frames = list(takewhile(lambda x: x.f_globals.get("__name__") != _LOOP, running_frames()))
+    stack = running_frames()
+    frames = list(takewhile(lambda x: x.f_globals.get("__name__") != _LOOP, stack))
     own = [frame for frame in frames if is_own(frame.f_code)]
     for frame in own:
         code = frame.f_code
@@ -63,6 +64,8 @@ def find_roots(relative: Relative) -> tuple[dict[str, Root], set[int]]:
         name = f"the count in {type(counter).__name__}()"
         add(name, Root(counter, iterators.Wrapper(), name))
         covered.add(id(counter))
+    is_in_body = any(is_own(frame.f_code) for frame in stack[len(frames) :])
+    add("process", Root(process.Stack(own, is_in_body), process.Process()))
     add("state", Root(None, _OfState()))
     return roots, covered
 

@@ -37,15 +37,22 @@ class Iterator(Kind):
     """
 
     def read(self, value: Any, saved: Saved) -> Parts:
-        return Parts() if iterators.wraps_the_loop(value) else Parts({YIELD: _counts(value)})
+        if iterators.wraps_the_loop(value):
+            return Parts()
+        return Parts({YIELD: (_batches_taken(value), _counts(value))})
 
     def put(self, value: Any, key: str, item: Any) -> None:
-        deadline = time.monotonic() + LONGEST_SKIP_S
-        while _counts(value) != item:
-            if next(value, self) is self and _counts(value) != item:
+        (taken, counts), deadline = item, time.monotonic() + LONGEST_SKIP_S
+        while _counts(value) != counts:
+            if 0 < taken <= _batches_taken(value) or time.monotonic() > deadline:
                 raise CannotSave
-            if time.monotonic() > deadline:
+            if next(value, self) is self and _counts(value) != counts:
                 raise CannotSave
+
+
+def _batches_taken(iterator: Any) -> int:
+    """Of a `DataLoader`, which need not be read to its end to see that it has another order."""
+    return int(attributes_of(iterator).get("_num_yielded", 0))
 
 
 def _counts(iterator: Any) -> tuple[int, ...]:

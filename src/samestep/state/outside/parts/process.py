@@ -24,8 +24,8 @@ import numpy as np
 from samestep.state.outside.interpreter import ABSENT
 from samestep.state.outside.kinds import attributes_of, is_scratch
 from samestep.state.outside.parts import is_ours, kind_of
-from samestep.state.outside.parts.base import UNREADABLE, Kind, Parts
-from samestep.state.outside.parts.running import Gone, variables
+from samestep.state.outside.parts.base import UNREADABLE, Parts
+from samestep.state.outside.parts.running import Frame, Gone, variables
 from samestep.state.outside.plain import NOT_PLAIN, plain_node
 from samestep.state.outside.saved import Saved
 from samestep.state.tensors import imported_torch
@@ -82,24 +82,31 @@ _TORCH = {
         ),
     ]
 )
+_GRAD_MODE = "torch.is_grad_enabled()"
 _ENVIRON, _LOGGER = "os.environ.", "logging."
 _LOADS = "LOAD_NAME", "LOAD_GLOBAL", "LOAD_FAST", "LOAD_DEREF"
 
 
-class Process(Kind):
+class Process(Frame):
     """Its parts are those settings that differ from what they were when the loop began."""
 
+    deletes = False
+
     def __init__(self) -> None:
+        super().__init__()
         self._first: dict[str, Any] | None = None
         self._owners: dict[str, int] = {}  # The addresses of the objects that are assigned to.
         self._last: dict[str, Any] = {}
-        self.has_left = False  # Code after the loop may set what it likes.
 
     def read(self, value: Stack, saved: Saved) -> Parts:
         if self._first is None:
             self._begin(value, saved)
-        changed = self._last if self.has_left else self._changed(value)
-        if value.is_in_body:  # Nothing shows whether a `with` of the body's will undo a change.
+        changed = self._changed(value)
+        if value.is_in_body or self.has_left:
+            # Nothing shows whether a pass made a new change, or the code that is running now. But
+            # grad mode is that code's own, as in an evaluation under `no_grad`.
+            changed = {k: x for k, x in changed.items() if k != _GRAD_MODE}
+            changed |= {k: x for k, x in self._last.items() if k == _GRAD_MODE}
             same = {k for k, x in changed.items() if _is_same(x, self._last.get(k, UNREADABLE))}
             changed = {k: changed[k] if k in same else UNREADABLE for k in changed | self._last}
         else:

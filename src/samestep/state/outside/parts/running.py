@@ -18,7 +18,7 @@ from samestep.system.own_code import is_own
 
 LOOPS = "(loops)"  # Which loops a frame is in. It cannot be set, but it may be the same by itself.
 FOR = "(for "
-_LONGEST_SKIP_S = 60.0  # A generator may never come to that `yield` again.
+LONGEST_SKIP_S = 60.0  # A generator may never come to that `yield` again.
 
 
 def iterator_of(frame: FrameType, loop: OpenLoop) -> Word:
@@ -138,7 +138,7 @@ class Generator(Frame):
         elif item is None:
             value.close()
         else:
-            deadline = time.monotonic() + _LONGEST_SKIP_S
+            deadline = time.monotonic() + LONGEST_SKIP_S
             while self.move_towards(value, item):
                 if time.monotonic() > deadline:
                     raise CannotSave
