@@ -124,7 +124,8 @@ def test_an_assignment_to_data_is_not_taken_for_a_carried_optimizer(program):
     """
     inside = """
         model(torch.ones(2)).sum().backward(); optimizer.step(); optimizer.zero_grad()
-        for p in model.parameters(): p.data = p.data * 0.5
+        flat = torch.nn.utils.parameters_to_vector(model.parameters())
+        torch.nn.utils.vector_to_parameters(flat / 2, model.parameters())
     """
     run = program.write(before, inside).run()
     assert (run.carried.names, run.carried.unsaved) == ((), ())

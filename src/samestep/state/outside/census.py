@@ -120,7 +120,12 @@ class Census:
         known = self._by_id.get(id(value))
         if known is None or (known.itself and known.itself() is not value):
             return None
-        if known.form != _form(value):
+        form = _form(value)
+        if known.kind is _WEIGHT and known.was_held and form[0] is known.form[0]:
+            # The state answers for its layout, which an assignment to `.data` may change.
+            if form[1][0] != known.form[1][0]:
+                return None
+        elif known.form != form:
             return None
         # One that has entered the state counts as another, and so may one that has left it.
         is_held = bool(known.kind) and saved.holds(value)
