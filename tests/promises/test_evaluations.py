@@ -1,7 +1,6 @@
 """Whatever a correct function is made of, it gives the plain sums, with a name or without."""
 
 import json
-import statistics
 
 import pytest
 
@@ -153,13 +152,13 @@ def test_a_named_function_that_is_alike_on_all_ranks_repeats_no_part(shell):
     assert sorted(int(line.split()[-1]) for line in lines if "part" in line) == list(range(20))
 
 
-def test_a_named_function_that_logs_its_rank_repeats_one_part_on_each_rank(shell):
+def test_a_named_function_that_logs_its_rank_is_computed_once_on_each_rank(shell):
     calls = [
         line.split()[-3::2] for line in evaluate(shell, "logged", "held out") if "part" in line
     ]
-    common = statistics.mode(part for part, _ in calls)
-    assert sorted(rank for part, rank in calls if part == common) == ["0", "1", "2"]
-    assert sorted(int(part) for part, _ in calls) == sorted([*range(20), *[int(common)] * 2])
+    assert sorted((int(part), rank) for part, rank in calls) == [
+        (part, rank) for part in range(20) for rank in "012"
+    ]
 
 
 UNLIKE_JOB = """
@@ -245,20 +244,17 @@ with samestep.join(data, seed=1, global_batch=640, state=None) as job:
 """
 
 
-@pytest.mark.parametrize(
-    "function",
-    [
-        "[lambda part: scaled(part, 1), lambda part: scaled(part, 100)][job.rank]",
-        pytest.param(
-            "lambda part: scaled(part, 100**job.rank)",
-            marks=pytest.mark.xfail(strict=True, reason="named-functions-agree-on-the-sample"),
-        ),
-    ],
-    ids=["other code", "the same code"],
-)
-def test_two_functions_that_agree_on_the_common_part_are_not_mixed(shell, function):
+def test_two_functions_with_other_code_are_not_mixed(shell):
+    function = "[lambda part: scaled(part, 1), lambda part: scaled(part, 100)][job.rank]"
     lines = run_misnamed(shell, RARE_JOB.format(function), 0).out.splitlines()
     assert {"[rank 0] score 1280", f"[rank 1] score {20 * 32 + 20 * 3200}"} <= {*lines}
+
+
+def test_two_functions_that_differ_only_in_later_parts_are_stopped(shell):
+    job = run_misnamed(shell, RARE_JOB.format("lambda part: scaled(part, 100**job.rank)"), 2)
+    assert "key 'score' differs between rank 0 and rank 1" in job.err
+    scores = {line for line in job.out.splitlines() if "] score" in line}
+    assert scores < {"[rank 0] score 1280", f"[rank 1] score {20 * 32 + 20 * 3200}"}
 
 
 @pytest.mark.parametrize(

@@ -9,11 +9,10 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from samestep.core import entries
 from samestep.core.entries import Commit, Evaluation, Fork, Machine, StateSource, Timing, View
-from samestep.core.messages.evaluation import SAMPLE_TASK, Answer, Ask, Call, Sample, Wanted
+from samestep.core.messages.evaluation import Answer, Ask, Call, Wanted
 from samestep.core.reduce.tree_sum import Value
 from samestep.protocol.history import History
 from samestep.protocol.leader.evaluations import EvaluationScheduler
@@ -41,7 +40,7 @@ class Cluster:
         self.random, self.faults, self.time = Random(seed), faults, 0.0
         self.machines, self.workers, self.world_size = machines, workers, machines * workers
         self.ledger, self.queued, self.wire, self.inbox = [], [], [], []
-        self.computed = self.sampled = self.leaders = 0
+        self.computed = self.leaders = 0
         self._ids = count(1)
         self.elect()
         self.launch()
@@ -132,11 +131,10 @@ class Cluster:
         ranks=None,
         key=lambda rank: 7,
         code=lambda rank: 1,
-        sample=lambda rank: 1,
         reads=lambda rank: rank % 2,
     ):
         """Each rank's answer. With `tasks` the call has a name. A rank that dies calls again."""
-        step, answers, calls, last = self.history.cursor, {}, {}, {}
+        step, answers, calls = self.history.cursor, {}, {}
         self.all_are_stored = bool(tasks) or self.world_size <= MAX_RESULTS
         evaluations = {
             worker.rank: (each, worker)
@@ -145,8 +143,9 @@ class Cluster:
         }
         for rank in evaluations if ranks is None else ranks:
             alone = None if tasks else rank
+            function_is = code(rank), reads(rank), ("clock",)
             calls[rank] = Call(
-                step, key(rank), in_pass, 1, self.world_size, alone, rank, code(rank), reads(rank)
+                step, key(rank), in_pass, 1, self.world_size, alone, rank, *function_is
             )
         late = list(calls)
         self.random.shuffle(late)
@@ -172,19 +171,10 @@ class Cluster:
                 elif self.chance(0.05):
                     worker.set_ask(None)
                     late.append(worker.rank)
-                    last.pop(worker.rank, None)
                 else:
-                    is_sample = reply.task == SAMPLE_TASK
-                    self.computed += not is_sample
-                    self.sampled += is_sample
-                    rank, part = worker.rank, reply.part if is_sample else reply.task
-                    wanted = last.get(rank, Wanted(calls[rank], tasks or 1))
-                    if tasks and (is_sample or not wanted.sample):
-                        own = Sample(part, rank, reads(rank), {"x": sample(rank)})
-                        wanted = replace(wanted, sample=own)
-                    if not is_sample:
-                        wanted = replace(wanted, done=part, sums=function(rank, part))
-                    last[rank] = wanted
+                    self.computed += 1
+                    sums = function(worker.rank, reply.task)
+                    wanted = Wanted(calls[worker.rank], tasks or 1, reply.task, sums)
                     evaluations[worker.rank][0].want(worker, wanted)
             if len(answers) == len(calls):
                 return answers
@@ -215,8 +205,13 @@ def test_with_a_name_every_rank_and_every_replay_gets_the_fixed_trees_sum(seed):
     answers = cluster.evaluate(cluster.timed(lambda rank, task: leaves[task]), tasks=tasks)
     assert answers[0]["x"] == value(by_the_book(leaves))
     assert all(sums == answers[0] for sums in answers.values())
-    assert cluster.replay(tasks=tasks) == answers
     assert len(cluster.committed()) == 1
+    cluster.elect()
+    cluster.launch()
+    assert cluster.evaluate(cluster.timed(lambda rank, task: leaves[task]), tasks=tasks) == answers
+    alike = {"tasks": tasks, "key": lambda rank: 8, "reads": lambda rank: 1}
+    answers = cluster.evaluate(cluster.timed(lambda rank, task: leaves[task]), **alike)
+    assert cluster.replay(**alike) == answers
 
 
 @pytest.mark.parametrize("seed", range(60))
@@ -241,14 +236,14 @@ def test_a_rank_is_never_taken_for_one_that_agreed_with_the_others(seed):
 
 
 @pytest.mark.parametrize("seed", range(40))
-def test_a_rank_whose_sample_differs_neither_adds_to_the_sums_nor_gets_them(seed):
+def test_a_rank_that_differs_in_one_part_neither_adds_to_the_sums_nor_gets_them(seed):
     cluster = Cluster(seed, machines=2, workers=2)
-    function = cluster.timed(lambda rank, task: 100 ** (rank % 2))
+    function = cluster.timed(lambda rank, task: 100 ** (rank % 2) if task == seed % 9 else 0)
     for _ in "first", "replay":
-        answers = cluster.evaluate(function, tasks=9, sample=lambda rank: rank % 2)
+        answers = cluster.evaluate(function, tasks=9)
         refused = [rank for rank, answer in answers.items() if isinstance(answer, str)]
         assert refused and all("key 'x' differs between" in answers.pop(x) for x in refused)
-        assert all(sums["x"] == value(9 * 100 ** (rank % 2)) for rank, sums in answers.items())
+        assert all(sums["x"] == value(100 ** (rank % 2)) for rank, sums in answers.items())
         cluster.elect()
         cluster.launch()
 
@@ -256,6 +251,7 @@ def test_a_rank_whose_sample_differs_neither_adds_to_the_sums_nor_gets_them(seed
 @pytest.mark.parametrize("seed", range(40))
 def test_functions_with_one_name_and_other_code_are_summed_apart(seed):
     cluster, options = Cluster(seed, machines=2, workers=3), {"tasks": 3, "code": lambda x: x % 3}
+    options["reads"] = lambda rank: 1
     answers = cluster.evaluate(cluster.timed(lambda rank, task: rank % 3), **options)
     assert [answers[rank]["x"] for rank in range(6)] == [value(0), value(3), value(6)] * 2
     assert cluster.replay(**options) == answers
@@ -264,19 +260,20 @@ def test_functions_with_one_name_and_other_code_are_summed_apart(seed):
 @pytest.mark.parametrize("seed", range(20))
 def test_ranks_whose_functions_read_the_same_are_never_tested(seed):
     cluster = small_cluster(seed)
+    cluster.faults = 0
     answers = cluster.evaluate(lambda rank, task: {"x": value(1)}, tasks=9, reads=lambda rank: 1)
-    assert not cluster.sampled and all(each == {"x": value(9)} for each in answers.values())
+    assert cluster.computed == 9 and all(each == {"x": value(9)} for each in answers.values())
 
 
-def test_a_replay_repeats_no_sample_that_has_matched():
+def test_a_replay_repeats_no_total_that_has_matched():
     cluster = Cluster(0, machines=8, workers=8, faults=0)
     answers = cluster.evaluate(lambda rank, task: {"x": value(1)}, tasks=3)
     cluster.commit()
-    assert 0 < cluster.sampled <= 32 and len(cluster.committed()) == 2
+    assert cluster.computed == 6 and len(cluster.committed()) == 2
     cluster.history.cursor -= 1
-    cluster.sampled = 0
+    cluster.computed = 0
     cluster.launch()
-    assert cluster.evaluate(None, tasks=3) == answers and not cluster.sampled
+    assert cluster.evaluate(None, tasks=3) == answers and not cluster.computed
 
 
 def test_the_simulation_changes_leaders_in_the_middle_of_evaluations():
@@ -310,7 +307,7 @@ def test_ranks_that_all_differ_cost_a_bounded_number_of_entries(key):
 @pytest.mark.parametrize(("in_pass", "then"), [(False, None), (True, Fork("parent", 1, (), 0.0))])
 def test_sums_that_are_no_part_of_the_history_last_for_one_launch(tasks, in_pass, then):
     cluster = Cluster(0, machines=1, workers=2)
-    options = {"tasks": tasks, "in_pass": in_pass}
+    options = {"tasks": tasks, "in_pass": in_pass, "reads": lambda rank: 1}
     first = cluster.evaluate(cluster.timed(lambda rank, task: 1), **options)
     if then:
         cluster.append(then)

@@ -5,7 +5,7 @@ that it ran: the state, its layers' modes and the random generators are left as 
 
 Two ranks' functions may differ, and only running both on every part would show it. So ranks share
 the work only if the program says that they evaluate the same thing, by giving the call a name. The
-functions' digests test that word, and if they differ, one part does.
+functions' digests test that word, and if they differ, each function's own total does.
 See journal/named-evaluations.md.
 """
 
@@ -24,7 +24,7 @@ from numpy.typing import NDArray
 
 from samestep.core.entries import digest_of
 from samestep.core.errors import UsageError
-from samestep.core.messages.evaluation import SAMPLE_TASK, Answer, Call, Evaluated, Sample, Wanted
+from samestep.core.messages.evaluation import Answer, Call, Evaluated, Wanted
 from samestep.core.reduce import arithmetic
 from samestep.core.reduce.tree_sum import Sums, TreeSum, Value
 from samestep.data import retry
@@ -108,7 +108,8 @@ class Evaluator:
             raise UsageError("the manifest has no records, so there is nothing to evaluate")
         if not isinstance(name, str | None):
             raise UsageError(f"the name of an evaluation must be a string, not {name!r}")
-        if isinstance(varying, str) or not isinstance(varying, Collection):
+        is_list = isinstance(varying, Collection) and not isinstance(varying, str)
+        if not (is_list and all(isinstance(key, str) for key in varying)):
             raise UsageError(f"varying must be a list of the function's keys, not {varying!r}")
         forget_history()
         parts = range(-(-manifest.records // batch))
@@ -119,7 +120,7 @@ class Evaluator:
         call = Call(self._step, key, self._in_pass, self._calls.total(), world_size, rank, rank)
         if name is not None:
             code, reads = code_digest(function), reads_digest(function, rank)
-            call = replace(call, rank=None, code=code, reads=reads)
+            call = replace(call, rank=None, code=code, reads=reads, varying=tuple(varying))
         began, settings = time.monotonic(), KeptSettings(self._state.values)
         with generators_kept(), closing(Reader(manifest, is_aside=True)) as reader:
 
@@ -128,11 +129,12 @@ class Evaluator:
                 seed = part_seed(self._seed, _NO_STEP, slot)
                 seed_generators(seed)
                 try:
-                    return _leaf(function(EvaluationPart(manifest, reader, slot, ids, seed)))
+                    part = EvaluationPart(manifest, reader, slot, ids, seed)
+                    return _leaf(function(part), call.varying)
                 finally:
                     settings.put_back()  # A rank may get no part, and a replay runs none.
 
-            answer = self._work(call, parts, leaf, varying, lambda: self._refuse_change(before))
+            answer = self._work(call, parts, leaf, lambda: self._refuse_change(before))
         if answer.error:
             raise UsageError(f"the evaluation named {name!r}: {answer.error}")
         if call.rank == 0 and world_size > 1:
@@ -157,7 +159,6 @@ class Evaluator:
         call: Call,
         parts: range,
         leaf: Callable[[int], Sums],
-        varying: Collection[str],
         check: Callable[[], None],
     ) -> Answer:
         """Does the tasks that this worker is given, until the answer comes.
@@ -168,15 +169,6 @@ class Evaluator:
         tasks = _MAX_TASKS if call.rank is None else 1
         width = 1 << ((len(parts) - 1) // tasks).bit_length()
         wanted, tasks_done = Wanted(call, -(-len(parts) // width)), 0
-        samples: dict[int, Sample] = {}
-        was_tested = False
-
-        def sampling_leaf(slot: int) -> Sums:
-            sums = leaf(slot)
-            if call.rank is None and not samples:
-                samples[slot] = _sample(call, slot, sums, varying)
-            return sums
-
         try:
             while True:
                 self._session.queue(wanted)
@@ -184,20 +176,14 @@ class Evaluator:
                 if isinstance(reply, Answer):
                     break
                 assert reply.task is not None
-                if reply.task == SAMPLE_TASK:
-                    if reply.part not in samples:
-                        samples[reply.part] = _sample(call, reply.part, leaf(reply.part), varying)
-                    wanted, was_tested = replace(wanted, sample=samples[reply.part]), True
-                    continue
-                sums = self._task(call, parts[reply.task * width :][:width], sampling_leaf)
-                sample = wanted.sample or samples.get(reply.task * width)
-                wanted = Wanted(call, wanted.tasks, reply.task, sums, sample=sample)
+                sums = self._task(call, parts[reply.task * width :][:width], leaf)
+                wanted = Wanted(call, wanted.tasks, reply.task, sums)
                 tasks_done += 1
                 if tasks_done == 1:
                     check()
         finally:
             self._session.tell(Evaluated())
-        if tasks_done > 1 or was_tested:
+        if tasks_done > 1:
             check()
         return reply
 
@@ -228,14 +214,7 @@ class Evaluator:
             )
 
 
-def _sample(call: Call, part: int, sums: Sums, varying: Collection[str]) -> Sample:
-    if unknown := [key for key in varying if not (isinstance(key, str) and key in sums)]:
-        raise UsageError(f"varying names {unknown[0]!r}, a key that the function does not return")
-    found = {key: 0 if key in varying else digest_of(value) for key, value in sums.items()}
-    return Sample(part, call.caller, call.reads, found)
-
-
-def _leaf(values: Mapping[str, Any]) -> Sums:
+def _leaf(values: Mapping[str, Any], varying: Collection[str]) -> Sums:
     sums, size = {}, 0
     for group, key in names_in(values, "evaluate"):
         array = as_array(value := values[key])
@@ -249,6 +228,8 @@ def _leaf(values: Mapping[str, Any]) -> Sums:
         wide = np.empty(array.size, arithmetic.partial_dtype(array.dtype))
         arithmetic.fold(wide, [array.ravel()], b"\0", "sum")
         sums[key] = Value(dtype, array.shape, tensor_kind(value), wide.tobytes())
+    if unknown := [key for key in varying if key not in sums]:
+        raise UsageError(f"varying names {unknown[0]!r}, a key that the function does not return")
     return sums
 
 

@@ -3,23 +3,12 @@
 The data is cut into parts, which are the leaves of the sum tree. A task is a whole subtree of
 parts, so neither who does a task nor how large tasks are can change a bit of the total.
 
-The first part that any rank reports is a shared call's *sample*. A rank whose function reads other
-values must compute that part too, to the same bits, before it adds to the total or gets it.
+Only ranks whose functions read the same values share parts. Any others make a total of their own,
+which must have the bits of the first total. They then get that one.
 """
 
 from samestep.core.entries import Record, digest_of
 from samestep.core.reduce.tree_sum import Sums
-
-SAMPLE_TASK = -1
-
-
-class Sample(Record, frozen=True):
-    """One rank's results for one part. The ledger has it, so this is stored data."""
-
-    part: int
-    rank: int
-    reads: int  # See `Call`.
-    digests: dict[str, int]  # By key. It is 0 for a key that the program says may vary.
 
 
 class Call(Record, frozen=True):
@@ -34,6 +23,7 @@ class Call(Record, frozen=True):
     caller: int = 0  # The worker's rank.
     code: int = 0  # A digest of the function's code, if the work is shared,
     reads: int = 0  # and one of the values that it can be seen to read.
+    varying: tuple[str, ...] = ()  # The keys in which two totals may differ.
 
     @property
     def place(self) -> tuple[int, int]:
@@ -43,7 +33,7 @@ class Call(Record, frozen=True):
     @property
     def reply_key(self) -> int:
         """Replies carry this, so that no rank takes one that is meant for another function."""
-        return digest_of((self.key, self.rank, self.code))
+        return digest_of((self.key, self.rank, self.code, self.reads))
 
 
 class Wanted(Record, frozen=True, tag=True):
@@ -54,7 +44,6 @@ class Wanted(Record, frozen=True, tag=True):
     done: int | None = None  # The task that it has just finished,
     sums: Sums | None = None  # with these sums.
     working: bool = False  # True if this only reports progress on the task that it has.
-    sample: Sample | None = None  # Its first part, or the one that `SAMPLE_TASK` asked for.
 
 
 class Evaluated(Record, frozen=True, tag=True):
@@ -79,11 +68,10 @@ class Grant(Record, frozen=True, tag=True):
     done: int | None
     task: int | None
     overdue: bool = False  # The worker may have hung, so the deadline applies to it again.
-    part: int = 0  # Which one to compute for `SAMPLE_TASK`.
 
 
 class Answer(Record, frozen=True, tag=True):
     key: int
-    ranks: tuple[int, ...]  # The callers that it is for. Others' samples may differ.
+    ranks: tuple[int, ...]  # The callers that it is for.
     sums: Sums
     error: str = ""

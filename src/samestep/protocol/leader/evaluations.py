@@ -5,9 +5,10 @@ and never makes the call. So the leader relies on no particular worker. A task t
 handed out again, and only its first result counts. Only totals are stored, and no worker gets one
 before the ledger has it. Until then agents repeat themselves, and a new leader starts over.
 
-Only calls with a name are shared out, and only among ranks whose functions have the same code. A
-rank neither adds to a total nor gets one before it agrees with the call's sample. A call
-without a name is a single task, which is done by the rank that made the call.
+Only calls with a name are shared out, and only among ranks whose functions have the same code and
+read the same values. The first total for some code is stored. Ranks that read other values get it
+once their own total has matched it. A call without a name is a single task, which is done by the
+rank that made the call.
 """
 
 from dataclasses import dataclass
@@ -16,10 +17,10 @@ from typing import Protocol
 
 from samestep.core.entries import Commit, Entry, Evaluation, Halt, View
 from samestep.core.errors import UsageError
-from samestep.core.messages.evaluation import SAMPLE_TASK, Answer, Ask, Grant, Sample, Wanted
+from samestep.core.messages.evaluation import Answer, Ask, Grant, Wanted
 from samestep.core.reduce.tree_sum import Sums, TreeSum
 from samestep.protocol.history import History
-from samestep.protocol.leader.stored_sums import LedgerPort, StoredSums
+from samestep.protocol.leader.stored_sums import EvaluationResult, LedgerPort, StoredSums
 
 # A task is overdue after this long, or after three times the longest task so far if that is more.
 _PATIENCE_S = 2.0
@@ -42,16 +43,18 @@ class _Lease:
 class _SharedPass:
     def __init__(self, first: Wanted) -> None:
         self.call = first.call
-        self.sample: Sample | None = None
-        self.unchecked: dict[Asker, Ask] = {}  # They came before the sample, and so have no sums.
         self.sum = TreeSum(first.tasks)
-        self.ranks: dict[int, set[int]] = {}  # By agent, the callers that agree with the sample.
+        self.ranks: dict[int, set[int]] = {}  # The callers, by agent.
         self.asked_at = 0.0
         self._fresh = iter(range(first.tasks))
         self._done: set[int] = set()
         self._leases: dict[int, _Lease] = {}  # Oldest first.
         self._held: dict[Asker, int] = {}
         self._longest_s = 0.0
+
+    @property
+    def callers(self) -> list[int]:
+        return sorted(chain.from_iterable(self.ranks.values()))
 
     def take(self, worker: Asker, wanted: Wanted, now: float) -> None:
         task = wanted.done
@@ -82,7 +85,7 @@ class EvaluationScheduler:
         self._port = port
         self._stored = StoredSums(port, history)
         self._agents: set[int] = set()  # Those of the current view.
-        self._open: dict[tuple[tuple[int, int], int], _SharedPass] = {}  # By place and code.
+        self._open: dict[tuple[tuple[int, int], int], _SharedPass] = {}  # By place and reply key.
         # These are answered once the ledger has their sums.
         self._waiting: dict[tuple[int, int], dict[Asker, Ask]] = {}
 
@@ -92,7 +95,7 @@ class EvaluationScheduler:
         if (rank := ask.wanted.call.rank) is None:
             self._share(ask, now, deadline_s)
         elif not self._answer_alone(ask, rank):
-            self._grant_own(ask, 0, deadline_s)
+            self._grant_own(ask, deadline_s)
 
     def learned(self, index: int, entry: Entry) -> None:
         """A majority has the entry, and the history has applied it."""
@@ -120,10 +123,7 @@ class EvaluationScheduler:
     def _written(self, place: tuple[int, int]) -> None:
         self._stored.written(place)
         for shared in [each for each in self._open.values() if each.call.place == place]:
-            if stored := self._stored.shared(shared.call):
-                self._close(shared, stored.sums)
-            elif shared.sum.total is not None:  # It came while another function's was on its way.
-                self._stored.write(place)
+            self._settle(shared)
         for ask in self._waiting.pop(place, {}).values():
             assert ask.wanted.call.rank is not None
             self._answer_alone(ask, ask.wanted.call.rank)
@@ -131,46 +131,36 @@ class EvaluationScheduler:
     # Calls with a name.
 
     def _share(self, ask: Ask, now: float, deadline_s: float) -> None:
-        call, worker = ask.wanted.call, (ask.agent, ask.local_rank)
-        if stored := self._stored.shared(call):
-            if stored.sample is None or stored.bits >> call.caller & 1:
-                self._answer(ask, stored.sums)
-            elif self._agrees(ask, stored.sample, deadline_s):
-                self._stored.add_caller(call)
-                self._answer(ask, stored.sums)
-            return
+        call, stored = ask.wanted.call, self._stored.shared(ask.wanted.call)
+        if stored and self._stored.agrees(call):
+            self._stored.add_callers(call, [call.caller])
+            return self._answer(ask, stored.sums)
         shared = self._pass_for(ask.wanted, now)
-        shared.sample, shared.asked_at = shared.sample or ask.wanted.sample, now
-        shared.unchecked[worker] = ask
-        if shared.sample is None:
-            return self._give(shared, ask, now)
-        while shared.unchecked:
-            _, each = shared.unchecked.popitem()
-            if self._agrees(each, shared.sample, deadline_s):
-                self._take_part(shared, each, now)
-                self._report_if_overdue(each, deadline_s)
+        shared.asked_at = now
+        shared.ranks.setdefault(ask.agent, set()).add(call.caller)
+        try:
+            shared.take((ask.agent, ask.local_rank), ask.wanted, now)
+        except UsageError as error:
+            return self._close(shared, {}, str(error))
+        if shared.sum.total is not None:
+            return self._settle(shared)
+        self._give(shared, ask, now)
+        self._report_if_overdue(ask, deadline_s)
 
-    def _agrees(self, ask: Ask, sample: Sample, deadline_s: float) -> bool:
-        """Whether the caller has the sample's function. If not, it is tested or refused."""
-        call, own = ask.wanted.call, ask.wanted.sample
-        if call.reads == sample.reads:
-            return True
-        if own is None or own.part != sample.part:
-            self._grant_own(ask, SAMPLE_TASK, deadline_s, sample.part)
-            return False
-        if differences := own.digests.items() ^ sample.digests.items():
-            key, _ = min(differences)
-            between = "rank {} and rank {}".format(*sorted((sample.rank, call.caller)))
-            error = (
-                f"key {key!r} differs between {between} on the same records. If the ranks evaluate "
-                "different things, give each its own name, or none. If the value cannot be "
-                f"repeated, as a timing cannot, pass varying=[{key!r}]"
-            )
-            self._answer(ask, {}, error)
-        return not differences
+    def _settle(self, shared: _SharedPass) -> None:
+        """Once it has a total, that is stored, or is compared with the one that is."""
+        if (total := shared.sum.total) is None:
+            return
+        if (stored := self._stored.shared(shared.call)) is None:
+            self._stored.add_shared(shared.call, total, shared.callers)
+        elif error := _difference(stored, total, shared):
+            self._close(shared, {}, error)
+        else:
+            self._stored.add_callers(shared.call, shared.callers)
+            self._close(shared, stored.sums)
 
     def _pass_for(self, wanted: Wanted, now: float) -> _SharedPass:
-        name = wanted.call.place, wanted.call.code
+        name = wanted.call.place, wanted.call.reply_key
         if name not in self._open:
             self._open = {
                 other: each
@@ -180,22 +170,6 @@ class EvaluationScheduler:
             self._open[name] = _SharedPass(wanted)
         return self._open[name]
 
-    def _take_part(self, shared: _SharedPass, ask: Ask, now: float) -> None:
-        wanted, call, worker = ask.wanted, ask.wanted.call, (ask.agent, ask.local_rank)
-        shared.ranks.setdefault(ask.agent, set()).add(call.caller)
-        assert shared.sample is not None
-        if shared.sum.total is not None:  # It is on its way to the ledger.
-            return self._stored.add_caller(call)
-        try:
-            shared.take(worker, wanted, now)
-        except UsageError as error:
-            return self._close(shared, {}, str(error))
-        if shared.sum.total is not None:
-            ranks = chain.from_iterable(shared.ranks.values())
-            self._stored.add_shared(call, shared.sum.total, shared.sample, ranks)
-        else:
-            self._give(shared, ask, now)
-
     def _give(self, shared: _SharedPass, ask: Ask, now: float) -> None:
         if ask.free:
             task = shared.give((ask.agent, ask.local_rank), now)
@@ -203,8 +177,7 @@ class EvaluationScheduler:
             self._port.send(ask.agent, grant)
 
     def _close(self, shared: _SharedPass, sums: Sums, error: str = "") -> None:
-        del self._open[shared.call.place, shared.call.code]
-        shared.unchecked.clear()
+        del self._open[shared.call.place, shared.call.reply_key]
         for agent, ranks in shared.ranks.items():
             self._port.send(agent, Answer(shared.call.reply_key, tuple(ranks), sums, error))
 
@@ -229,15 +202,15 @@ class EvaluationScheduler:
 
     # Both kinds.
 
-    def _answer(self, ask: Ask, sums: Sums, error: str = "") -> None:
+    def _answer(self, ask: Ask, sums: Sums) -> None:
         call = ask.wanted.call
-        self._port.send(ask.agent, Answer(call.reply_key, (call.caller,), sums, error))
+        self._port.send(ask.agent, Answer(call.reply_key, (call.caller,), sums))
 
-    def _grant_own(self, ask: Ask, task: int, deadline_s: float, part: int = 0) -> None:
-        """Gives a rank a task that no other can do for it."""
+    def _grant_own(self, ask: Ask, deadline_s: float) -> None:
+        """Gives a rank the one task that no other can do for it."""
         if ask.free:
             key, done = ask.wanted.call.reply_key, ask.wanted.done
-            self._port.send(ask.agent, Grant(key, ask.local_rank, done, task, part=part))
+            self._port.send(ask.agent, Grant(key, ask.local_rank, done, 0))
         self._report_if_overdue(ask, deadline_s)
 
     def _report_if_overdue(self, ask: Ask, deadline_s: float) -> None:
@@ -247,3 +220,17 @@ class EvaluationScheduler:
             self._port.send(
                 ask.agent, Grant(call.reply_key, ask.local_rank, None, None, overdue=True)
             )
+
+
+def _difference(stored: EvaluationResult, total: Sums, shared: _SharedPass) -> str:
+    keys = (stored.sums.keys() | total.keys()).difference(shared.call.varying)
+    differing = sorted(key for key in keys if stored.sums.get(key) != total.get(key))
+    if not differing or not stored.reads or shared.call.reads in stored.reads:
+        return ""
+    first, key = (stored.bits & -stored.bits).bit_length() - 1, differing[0]
+    between = "rank {} and rank {}".format(*sorted((first, shared.callers[0])))
+    return (
+        f"key {key!r} differs between {between} on the same records. If the ranks evaluate "
+        "different things, give each its own name, or none. If the value cannot be "
+        f"repeated, as a timing cannot, pass varying=[{key!r}]"
+    )

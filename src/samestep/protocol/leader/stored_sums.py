@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from samestep.core import entries
 from samestep.core.entries import Entry, Evaluation, Record
-from samestep.core.messages.evaluation import Call, Sample
+from samestep.core.messages.evaluation import Call
 from samestep.core.reduce.tree_sum import Sums
 from samestep.protocol.history import History
 
@@ -30,8 +30,9 @@ class EvaluationResult(Record, frozen=True):
 
     sums: Sums
     ranks: bytes = b""  # One bit for each rank whose sums they are, the lowest first.
-    # Of a call with a name. Up to 0.4 none was taken, and such sums answer every rank.
-    sample: Sample | None = None
+    # Of a call with a name: each `Call.reads` that has given these sums. Up to 0.4 none was stored,
+    # and such sums answer every rank.
+    reads: tuple[int, ...] = ()
     code: int = 0  # See `Call`.
 
     @property
@@ -83,20 +84,34 @@ class StoredSums:
         """
         return call.in_pass and call.step > self._history.origin
 
-    def add_shared(self, call: Call, sums: Sums, sample: Sample, ranks: Iterable[int]) -> None:
-        result = EvaluationResult(sums, sample=sample, code=call.code)
-        self._change(call, [*self._known(call), reduce(EvaluationResult.with_rank, ranks, result)])
+    def add_shared(self, call: Call, sums: Sums, ranks: Iterable[int]) -> None:
+        """Stores this total, unless another for the same code is on its way."""
+        if not any(each.code == call.code for each in self._known(call)):
+            result = EvaluationResult(sums, reads=(call.reads,), code=call.code)
+            result = reduce(EvaluationResult.with_rank, ranks, result)
+            self._change(call, [*self._known(call), result])
         self.write(call.place)
 
     def shared(self, call: Call) -> EvaluationResult | None:
-        """The durable result for the function of this call with a name."""
-        found = (x for x in self.durable(call) if x.sample is None or x.code == call.code)
+        """The durable result for the code of this call with a name."""
+        found = (x for x in self.durable(call) if not x.reads or x.code == call.code)
         return next(found, None)
 
-    def add_caller(self, call: Call) -> None:
-        """Notes that the caller agrees with the stored sample, for a later `write`."""
-        known = self._known(call)
-        results = [x.with_rank(call.caller) if x.code == call.code else x for x in known]
+    def agrees(self, call: Call) -> bool:
+        """Whether this caller, or a function that reads the same, is known to give the sums."""
+        return any(
+            not x.reads or call.reads in x.reads or x.bits >> call.caller & 1
+            for x in self._known(call)
+            if not x.reads or x.code == call.code
+        )
+
+    def add_callers(self, call: Call, ranks: Iterable[int]) -> None:
+        """Notes that these ranks give the stored sums, for a later `write`."""
+        results = list(known := self._known(call))
+        for at, each in enumerate(known):
+            if each.reads and each.code == call.code:
+                each = replace(each, reads=tuple(dict.fromkeys((*each.reads, call.reads))))
+                results[at] = reduce(EvaluationResult.with_rank, ranks, each)
         if results != known:
             self._change(call, results)
 
