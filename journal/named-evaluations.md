@@ -26,7 +26,16 @@ the code names, since nearly every `args` or trainer holds something that differ
 The first part that any rank reports is the *sample*, and is stored with the sums. A rank with another digest computes that part before its work counts or it gets the total.
 Fixing part 0 as the sample was simpler, but the others would then wait for whichever rank had taken that part, and it may be dead or frozen.
 
+## Whole totals in place of the sample
+
+Two functions can agree on the sample and differ later, and were then mixed. Wrong answers come before speed, so the sample is gone.
+
+Summing such ranks apart was the first plan. But ranks with one name are promised the same sums, and a timing that goes into `state` relies on that, also in a function that logs its rank.
+So each group of ranks that read the same makes its own total. The first is stored. Each other must match it, but for the keys in `varying`, and then gets the stored one.
+No group waits for another, so a dead one holds up nobody. The stored result lists each digest that has matched. Without that list, late ranks computed again: 87 tasks for 6, with 64 ranks in two groups.
+
+The price is that of the first option above: a function that names its rank is computed in full on each rank.
+
 ## What it misses
 
-Functions that agree on the sample, and differences that the digest does not see: in a tensor, a file, a set, or inside a library. Auditing every call
-would catch the second kind, at the price above. See `bugs/named-functions-agree-on-the-sample.md`.
+Differences that the digest does not see: in a GPU's tensor, a file, a set, or inside a library. See `bugs/named-functions-agree-on-the-sample.md`.

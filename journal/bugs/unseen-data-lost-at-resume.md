@@ -58,3 +58,30 @@ loader forward could work, and was not built. A shuffled one drew its order in a
 
 One case is worse than in 0.4.0. With `if not done: os.environ["K"] = "3"; done = True`, the flag is restored and its effect is not. 0.4.0 saw the flag, and replayed.
 It has an expected failure in `tests/state/test_restored_data.py`, and so has a library's iterator.
+
+## Flags, settings and libraries' iterators
+
+Both of those are mended. `tests/state/test_library_data.py` has the cases.
+
+**Settings.** Refusing a flag whose branch calls a library was weighed and not built: it would stop `if loss < best: best = loss; torch.save(...)`. So the effect is
+saved with the flag, by `parts/process.py`. It has three sources:
+
+| Source | Why so |
+| --- | --- |
+| Each `a.b.c = ...` in the program's running code and the functions in it, where `a.b` is a library's object or module that was there when the loop began | It needs no knowledge of the library. It covers `torch.backends.cudnn.benchmark` and `context.prec` alike |
+| The environment variables that the program's own code sets | Those that a library sets often name a port or a folder of the dead process, so restoring all would do harm |
+| A table of settings that a call changes: torch's, NumPy's errors, loggers' levels, the folder, `decimal` | A call's effect has no name in the program, so here only a list can do |
+
+A checkpoint can be taken inside the step function, or after a `break`. A setting that is new at that moment may belong to a `with`, so it is named as unsaved.
+
+**Iterators.** The first attempt only named a library's iterator, and so stopped `activation_hooks`. Now the whole numbers inside it are its place, and a restore
+takes items until it has those numbers again. The same comparison refuses what cannot be moved: a loader that shuffled by a draw of an earlier pass has other
+indices in its sampler. `activation_hooks` now also prints the unbroken run's numbers. A failed move first read the loader to its end, which would have left nothing for
+`--recover lossy`, so it stops at the saved count of batches.
+
+**The price.** A long job with a shuffled loader, or with one that a pass has begun again, is refused at a resume, even if it only prints those batches. Nothing shows what a batch is used for.
+A move takes as long as reading those items did, and is given up after a minute.
+
+**What is left.** State that a call leaves inside C code, the kernel or a library, and that is not in the table. No mechanism can see all of that, by the table above: `rand()` and a descriptor's offset
+are the examples. Some of it could be seen and is not: what a library's method changes in its Python attributes, as `tokenizer.add_tokens` does, and an item that is assigned, as in `rcParams["k"] = v`. Comparing all of a
+library's objects would name each progress bar and logger. Assignments in a module of the program's that is not running the loop are not followed either.

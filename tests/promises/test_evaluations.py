@@ -257,6 +257,15 @@ def test_two_functions_that_differ_only_in_later_parts_are_stopped(shell):
     assert scores < {"[rank 0] score 1280", f"[rank 1] score {20 * 32 + 20 * 3200}"}
 
 
+@pytest.mark.xfail(strict=True, reason="named-functions-agree-on-the-sample")
+def test_two_functions_that_differ_only_in_a_file_are_not_mixed(shell):
+    function = "lambda part: scaled(part, int(open(f'scale{os.getpid()}').read()))"
+    first = "import os; print(100**job.rank, file=open(f'scale{os.getpid()}', 'w'), flush=True)"
+    run_misnamed(
+        shell, RARE_JOB.format(function).replace("    list(", f"    {first}\n    list("), 2
+    )
+
+
 @pytest.mark.parametrize(
     ("varying", "words"), [("'score'", "must be a list"), ("['time']", "does not return")]
 )
