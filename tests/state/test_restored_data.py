@@ -650,18 +650,15 @@ def test_arrays_and_keys_of_jax_are_restored(program):
     program.write(before, inside).assert_resumes()
 
 
-@pytest.mark.xfail(strict=True, reason="unseen-data-lost-at-resume")
 def test_a_librarys_iterator_goes_on_where_it_was(program):
     program.write("x = heapq.merge(range(50), range(50))", "see(next(x))").assert_resumes()
 
 
-@pytest.mark.xfail(strict=True, reason="carried-set-changes-order")
 def test_a_set_keeps_its_order(program):
     inside = "if not n: pool -= set(range(99)) - set(range(0, 99, 8))\nsee(pool.pop())"
     program.write("pool = set(range(99))", inside).assert_resumes()
 
 
-@pytest.mark.xfail(strict=True, reason="unseen-data-lost-at-resume")
 def test_what_a_flag_says_has_been_done_to_a_library_is_done(program):
     inside = "if not is_done: context.prec, is_done = 3, True\nsee(n, context.prec)"
     program.write("context, is_done = decimal.Context(), False", inside).assert_resumes()
