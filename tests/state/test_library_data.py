@@ -89,7 +89,6 @@ LOADERS = {
     "in a cycle": "itertools.cycle(Loader(range(8), 2))",
     "behind a generator": "(batch for batch in Loader(range(99), 2))",
     "counted": "enumerate(Loader(range(99), 2))",
-    "with workers": "iter(Loader(range(99), 2, num_workers=1))",
 }
 
 

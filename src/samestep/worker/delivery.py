@@ -26,6 +26,7 @@ class Deliverer:
         was_in_body, session.in_body = session.in_body, True  # It may not evaluate, for one.
         self._batches += 1
         checks = self._batches <= _FIRST_CHECKS or time.monotonic() >= self._check_at
+        checks |= not self._self_check.has_peers  # Nothing else would show a change.
         if checks:
             self._self_check.look_once()
         try:

@@ -39,6 +39,7 @@ class SelfCheck:
         self._joined = AfterJoin(state.values)
         self._lost: dict[str, int] = {}  # See `Findings`. It is reported until a step is committed.
         self.has_callback = False  # See `Findings`.
+        self.has_peers = False  # Whether other ranks' states are compared with this one.
         self._searched = True  # Whether that has looked since the loop's last pass.
         self._step: Step | None = None  # The one whose pass is running.
         self._metrics: dict[str, float] = {}  # What the last pass left in `step.metrics`.
@@ -46,6 +47,7 @@ class SelfCheck:
     def expect_loop(self, function: object, world_size: int) -> None:
         """`function` is the program's step function."""
         self._function, self._world_size = function, world_size
+        self.has_peers = world_size > 1
 
     def begin_loop(self, saved: Sequence[bytes | None], rank: int, step: int) -> None:
         """`saved` has what each rank's `carried_bytes` gave for the restored checkpoint."""
