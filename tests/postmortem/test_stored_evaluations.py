@@ -112,7 +112,7 @@ def test_a_replay_after_every_worker_dies_gets_the_sums_without_computing(
     assert len(got[7, 0]) > 1
     assert all(each == [each[0]] * len(each) for each in got.values())
     parts = Counter(when for when, _ in take_notes(shell, "parts"))
-    assert parts[4] == parts[7] == (3 + workers if "NAME" in env else 4 * workers)
+    assert parts[4] == parts[7] == 4 * workers
 
 
 @slow
@@ -145,7 +145,7 @@ def test_a_rank_that_comes_late_to_a_new_leader_gets_the_same_sums(shell, start)
     run.ends_with(0)
     sums = {rank: sums for when, rank, *sums in take_notes(shell, "totals") if when == 7}
     assert sums[0] == sums[1]
-    assert [rank for when, rank in take_notes(shell, "parts") if when == 7] == [0] * 4 + [1]
+    assert [rank for when, rank in take_notes(shell, "parts") if when == 7] == [0] * 4 + [1] * 4
 
 
 @slow
