@@ -1,10 +1,23 @@
 """A pool on loopback addresses. Each machine that comes has a new address and an empty disk."""
 
 from itertools import count
+from types import SimpleNamespace
 
+from samestep.core.errors import Exit
 from tests.launcher.hosts import network_of_this_process
 
 from .cluster import SAMESTEP, Cluster, flags
+
+ENDLESS = {"steps": 10**6, "slots": 6, "slot_ms": 10, "floats": 101}
+
+
+def stops_in_fixed_bits(pool, fault_free):
+    """Stops it, and compares all its steps with those of one worker that had no fault."""
+    pool.stop()
+    status = pool.ends(Exit.STOPPED)
+    program = pool.program | {"steps": status.committed_steps, "slot_ms": 0}
+    fixed = SimpleNamespace(machines=1, options={"workers": 1}, program=program)
+    assert status.digest == fault_free(fixed).digest
 
 
 class Pool(Cluster):

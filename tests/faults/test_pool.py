@@ -1,33 +1,16 @@
 """A pool goes on through any coming and going, and has the bits of one worker that had no fault."""
 
-from types import SimpleNamespace
-
 import pytest
 
 from samestep.core.errors import Exit
 
-from .pools import Pool
+from .pools import ENDLESS, Pool, stops_in_fixed_bits
 
 pytestmark = pytest.mark.slow
-ENDLESS = {"steps": 10**6, "slots": 6, "slot_ms": 10, "floats": 101}
-
-
-@pytest.fixture
-def stops_in_fixed_bits(fault_free):
-    def check(pool):
-        pool.stop()
-        status = pool.ends(Exit.STOPPED)
-        program = pool.program | {"steps": status.committed_steps, "slot_ms": 0}
-        fixed = SimpleNamespace(machines=1, options={"workers": 1}, program=program)
-        assert status.digest == fault_free(fixed).digest
-
-    return check
 
 
 @pytest.mark.parametrize("balance", [None, True])
-def test_a_pool_grows_shrinks_empties_and_returns_in_another_shape(
-    make, stops_in_fixed_bits, balance
-):
+def test_a_pool_grows_shrinks_empties_and_returns_in_another_shape(make, fault_free, balance):
     pool = make(Pool, pool="2-3", program=ENDLESS | {"balance": balance}, checkpoint_every=1)
     first = pool.start().add()
     assert pool.waits_for("1 more of the pool's least of 2").committed_steps == 0
@@ -45,10 +28,10 @@ def test_a_pool_grows_shrinks_empties_and_returns_in_another_shape(
     assert pool.status(lambda status: not status.agents).run_is_open
     pool.add(workers=2), pool.add(workers=2)
     assert pool.has(2).world_size == 4
-    stops_in_fixed_bits(pool)
+    stops_in_fixed_bits(pool, fault_free)
 
 
-def test_a_loss_does_not_wait_for_a_spare_that_has_yet_to_start(make, stops_in_fixed_bits):
+def test_a_loss_does_not_wait_for_a_spare_that_has_yet_to_start(make, fault_free):
     pool = make(Pool, pool="2-3", program=ENDLESS).start()
     machines = [pool.add() for _ in range(3)]
     pool.has(3)
@@ -60,7 +43,7 @@ def test_a_loss_does_not_wait_for_a_spare_that_has_yet_to_start(make, stops_in_f
     pool.has(2, spares=1)
     trap.release()
     pool.has(3)
-    stops_in_fixed_bits(pool)
+    stops_in_fixed_bits(pool, fault_free)
 
 
 def test_a_machine_that_comes_after_the_end_does_not_begin_the_job_again(make):

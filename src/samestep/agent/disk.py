@@ -52,7 +52,9 @@ class BackgroundDisk:
         shared: Location | None,
         *,
         deadline_s: float = Policy(machines=1).deadline_s,
+        is_pool: bool = False,
     ) -> None:
+        self._is_pool = is_pool
         self._loop, self._shared, self._claim = loop, shared, FolderClaim(folder)
         self._own, self._is_given = folder / FOLDER, bool(shared)
         self._finding: asyncio.Task[None] | None = None
@@ -105,7 +107,7 @@ class BackgroundDisk:
             silent()
 
         async def find() -> None:
-            found = await find_folder(run, self._shared, go_on_without)
+            found = await find_folder(run, self._shared, go_on_without, is_pool=self._is_pool)
             if isinstance(found, ExitOrder):
                 return then(found)
             if found != self._shared:

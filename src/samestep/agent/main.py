@@ -29,6 +29,8 @@ from samestep.core.errors import (
     DISMISSED,
     NO_OPEN_RUN,
     NOTICE_S,
+    TURNED_AWAY,
+    UNWELCOME,
     Exit,
     without_traceback,
 )
@@ -98,7 +100,9 @@ def serve(
             WorkerProcesses(loop, command, count=workers, threads=threads, logs=logs, notice=notice)
             if caller is None
             else Caller(loop, caller, lambda order: agent.leave(order)),
-            BackgroundDisk(loop, folder, checkpoint_dir, deadline_s=policy.deadline_s),
+            BackgroundDisk(
+                loop, folder, checkpoint_dir, deadline_s=policy.deadline_s, is_pool=policy.pool
+            ),
             notice,
         )
         await agent.disk.open()
@@ -177,7 +181,7 @@ class Agent:
             # knows nothing of an agent that was turned away, so that agent prints its own.
             is_foreign = exit_order.code is Exit.USAGE and self.disk.job and not self.disk.admitted
             turned_away = is_foreign or exit_order == member.heartbeats.run.failure
-            is_news = turned_away or exit_order.reason.startswith(NO_OPEN_RUN)
+            is_news = turned_away or exit_order.reason.startswith((NO_OPEN_RUN, TURNED_AWAY))
             level = logging.ERROR if is_news or (failed and not quiet_end) else logging.INFO
             log.log(level, "%s", without_traceback(exit_order.reason))
         finally:
@@ -187,6 +191,8 @@ class Agent:
             await self._close_disk(exit_order)
         if self.disk.copying and exit_order.code in (Exit.FINISHED, Exit.STOPPED):
             return Exit.FAILED
+        if run_number and exit_order.reason.startswith(TURNED_AWAY):
+            return UNWELCOME
         is_dismissed = is_drained or exit_order.reason == DISMISSAL
         return DISMISSED if run_number and is_dismissed else exit_order.code
 

@@ -22,18 +22,18 @@ _QUIET_S = 2.0
 
 
 async def find_folder(
-    run: Run, given: Location | None, silent: Callable[[], None]
+    run: Run, given: Location | None, silent: Callable[[], None], *, is_pool: bool = False
 ) -> Location | ExitOrder:
     """Machines may mount one folder at different paths, so `given` is tried after the leader's.
 
-    A folder that fails or hangs may only be away, and gets as long as a leader that is away.
-    `silent` is called if it does so for the first seconds.
+    A folder that fails or hangs may only be away, and gets as long as a leader that is away, or in
+    a pool any time. `silent` is called if it does so for the first seconds.
     """
     began_at, problem, has_warned = time.monotonic(), "it does not answer", False
     with ExitStack() as cleanup, suppress(TimeoutError):
         silence = asyncio.get_running_loop().call_later(_QUIET_S, silent)
         cleanup.callback(silence.cancel)
-        async with asyncio.timeout(patience.CUT_OFF_S):
+        async with asyncio.timeout(None if is_pool else patience.CUT_OFF_S):
             while True:
                 waited_s = time.monotonic() - began_at
                 try:

@@ -61,9 +61,12 @@ class _JobCollector(Collector):
 
 
 def _of_job(status: Status) -> Iterator[Metric]:
+    least, most = status.pool or (None, None)
     for name, text, count in [
         ("committed_steps", "Steps in the ledger.", status.committed_steps),
         ("views", "Views so far: one for each start, recovery and resize.", status.view),
+        ("run_seconds", "How long this run has lasted.", status.run_s),
+        ("first_time_seconds", "Its time in steps that were new.", status.first_time_s),
     ]:
         yield CounterMetricFamily(f"samestep_{name}", text, count)
     for name, text, value in [
@@ -73,6 +76,11 @@ def _of_job(status: Status) -> Iterator[Metric]:
         ("world_size", "Workers in the view.", status.world_size),
         ("machines", "Machines in the view.", status.machines),
         ("spares", "Agents in reserve.", sum(agent.spare for agent in status.agents)),
+        ("pool_machines", "The pool's size, with spares.", len(status.agents) if most else None),
+        ("pool_least", "The pool waits below this size.", least),
+        ("pool_most", "Machines past this size are spares.", most),
+        ("first_time_share", "Of this run's time, in new steps.", status.first_time_share),
+        ("checkpoints_failing", "1 while they cannot be saved.", int(bool(status.unsaved))),
     ]:
         if value is not None:
             yield GaugeMetricFamily(f"samestep_{name}", text, value)

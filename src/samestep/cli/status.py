@@ -104,6 +104,11 @@ def _rows(status: Status) -> Iterator[tuple[str, str]]:
     spares = sum(agent.spare for agent in status.agents)
     sizes = f"workers {status.world_size}, machines {status.machines}, spares {spares}"
     yield "world", f"{sizes}, view {status.view}"
+    if status.pool:
+        yield "pool", "{} machines, for a size of {} to {}".format(len(status.agents), *status.pool)
+    yield "turned away", "\n".join(f"{at}: {why}" for at, why in status.turned_away)
+    if (share := status.first_time_share) is not None:
+        yield "time", f"{share:.0%} of this run's went to first-time steps"
     yield "schedule", status.teams
     phases = status.step_time_s.items()
     yield "step time", ", ".join(f"{phase} {time_s * 1e3:,.1f} ms" for phase, time_s in phases)
@@ -115,6 +120,7 @@ def _rows(status: Status) -> Iterator[tuple[str, str]]:
     saved = ", ".join(f"step {step}" for step in status.checkpoints[-5:])
     unseen = saved and not status.checkpoints_seen
     yield "checkpoints", f"{saved} (unchecked: no agent is running)" if unseen else saved
+    yield "not saving", status.unsaved
     yield "named", ", ".join(f"{name} at step {step}" for name, step in status.named.items())
     yield "NaN", ", ".join(f"{key} by step {step}" for key, step in status.nans.items())
     if (step := status.unmatched_from) is not None:

@@ -338,7 +338,7 @@ class SharedHistory:
                 try:
                     wanted = self._shared.wanted
                     saved = await self._insist(wanted, unsaved.UNSAVED_S, audited=False)
-                    if not saved and not self._history.halt:
+                    if not (saved or self._history.halt or self._history.runs.outlasts_store):
                         halt(self._failure())
                 except UsageError as error:
                     if not self._history.halt:
@@ -370,7 +370,7 @@ class SharedHistory:
             return True
 
         try:
-            if await self._keep_trying(write, _HALT_PATIENCE_S):
+            if await self._outlasting(partial(self._keep_trying, write, _HALT_PATIENCE_S)):
                 self.run = replace(run, shared=storable(self.name), token=token)
                 return self.run
         except UsageError as error:
@@ -381,7 +381,8 @@ class SharedHistory:
     async def objection(self, halt: Halt) -> ExitOrder | None:
         """Saves every entry before a good halt. If that fails, returns the halt that is true."""
         try:
-            if await self._insist(self._ledger.learned, _HALT_PATIENCE_S, audited=True):
+            save = partial(self._insist, self._ledger.learned, _HALT_PATIENCE_S, audited=True)
+            if await self._outlasting(save):
                 return None
         except UsageError as error:
             return ExitOrder(Exit.USAGE, str(error))
@@ -454,7 +455,7 @@ class SharedHistory:
                     await on_a_thread(self._shared.tenancy(archivist.checkpoint_dir).hold)
                 return archivist if await archivist.is_ahead() else None
             except DataError as error:
-                if time.monotonic() >= give_up:
+                if time.monotonic() >= give_up and not self._history.runs.outlasts_store:
                     raise
                 self.trouble = str(error)
             await asyncio.sleep(_SAVE_EVERY_S / 4)
@@ -469,6 +470,12 @@ class SharedHistory:
             )
             self._archivist = self._archivist or found
         return self._archivist
+
+    async def _outlasting(self, attempt: Callable[[], Awaitable[bool]]) -> bool:
+        """A pool goes on trying where any other job gives up."""
+        while not (is_done := await attempt()) and self._history.runs.outlasts_store:
+            await asyncio.sleep(_SAVE_EVERY_S)
+        return is_done
 
     async def _insist(self, count: int, patience_s: float, *, audited: bool) -> bool:
         return await self._keep_trying(partial(self._save, count, audited=audited), patience_s)

@@ -31,7 +31,7 @@ def recorded(history: History, files: Collection[tuple[int, int]] | None = None)
     that the job does not prune.
     """
     view, commits = history.view, history.recent_commits
-    machines = view.job_machines if view else ()
+    machines, policy = (view.job_machines, view.policy) if view else ((), None)
     if files is None:
         saved = set(history.retention.kept)
     else:
@@ -50,6 +50,9 @@ def recorded(history: History, files: Collection[tuple[int, int]] | None = None)
         world_size=sum(each.workers for each in machines),
         machines=len(machines),
         wanted_machines=len(machines),
+        pool=(policy.min_machines or 1, policy.machines) if policy and policy.pool else None,
+        run_s=history.runs.time_use.spent_s(),
+        first_time_s=history.runs.time_use.first_time_s,
         steps_per_s=_steps_per_s(history),
         step_time_s={
             phase: fmean([getattr(commit.timing, f"{phase}_us") for commit in commits]) / 1e6
@@ -87,6 +90,11 @@ def live(leader: Leader, *, with_workers: bool) -> Status:
     status.wanted_machines = leader.term.wanted_machines
     if history.runs.is_open:
         status.waiting_for = leader.waiting_for
+        status.run_s = history.runs.time_use.spent_s(leader.term.port.date())
+        status.turned_away = list(leader.newcomers.recent)
+        status.unsaved = leader.term.checkpoint_schedule.trouble
+        if (policy := leader.term.roster.policy).pool:
+            status.pool = policy.min_machines or 1, status.wanted_machines
         if history.halt or leader.is_between_views:
             status.state = "waiting"
             if bad := next((x for x in heartbeats.values() if x.process.disk_trouble), None):

@@ -36,7 +36,7 @@ from samestep.launcher.outdated import retire_outdated_ledgers
 from samestep.launcher.progress import Progress
 from samestep.launcher.renumber import note_new_name, renumber
 from samestep.launcher.run_folder import RunFolder
-from samestep.launcher.supervisor import RunResult, Supervisor
+from samestep.launcher.supervisor import RunResult, Service, Supervisor
 from samestep.storage.archive import Archive
 from samestep.storage.run_files import Note
 from samestep.storage.tenancy import require_own_shared
@@ -191,6 +191,13 @@ class OneMachine(Supervisor):
         if may_go:
             self.finish(RunResult(Exit.STOPPED, DEPARTURE))
 
+    def turned_away(self, agent: Service) -> None:
+        if self.commands.coordinators:
+            log.warning("this host runs no workers, and stays for its coordinator")
+            del self.agents[agent.number]
+        else:
+            super().turned_away(agent)
+
     async def pause(self) -> None:
         ping_at = time.monotonic() + _PING_S
         while True:
@@ -231,7 +238,7 @@ class OneMachine(Supervisor):
                 self.finish(RunResult(halt.code, halt.reason))
             self._shared_halt = halt
         # All hosts may be waiting for a leader, so a large job's look less often.
-        is_due = time.monotonic() > self._looked_at + max(_LOOK_S, self.commands.crew / 2)
+        is_due = time.monotonic() > self._looked_at + max(_LOOK_S, self.commands.machines / 2)
         if shared and self._has_started and is_due and not self._looking:
             self._looked_at = time.monotonic()
             self._looking = on_a_thread(partial(shared_halt, shared, self._entries_at_first))

@@ -34,7 +34,7 @@ def join_pool(
     """Returns when the job is over for this machine. `addresses` are the coordinators'."""
     check_coordinator_count(len(addresses))
     log_as(host or "samestep", verbose=options.verbose)
-    home, most = RunFolder(folder), options.machines()
+    home = RunFolder(folder)
     secret_file = secret_file and secret_file.absolute()
     commands = Commands(
         options=options,
@@ -42,8 +42,8 @@ def join_pool(
         secret_file=secret_file,
         addresses=addresses,
         coordinators=(),
-        machines=most,
-        crew=most,
+        machines=options.machines(),
+        crew=0,
         agent_listen=host and f"{host}:0",
     )
     supervisor = PoolMachine(commands, 0)

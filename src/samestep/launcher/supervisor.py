@@ -24,7 +24,7 @@ from typing import NamedTuple, NoReturn
 
 from samestep.client import Client, NoLeader
 from samestep.core.entries import Run
-from samestep.core.errors import DISMISSED, DataError, Exit, without_traceback
+from samestep.core.errors import DISMISSED, UNWELCOME, DataError, Exit, without_traceback
 from samestep.core.messages.agents import RunRequest, StopRequest
 from samestep.core.messages.status import FarStop, Knock, Status
 from samestep.core.os_text import as_given
@@ -371,12 +371,17 @@ class Supervisor(ABC):
 
     def _exited(self, service: Service, code: int) -> None:
         service.pid, service.has_spoken = None, code >= 0
-        if service.role == "agent" and code >= 0 and code != Exit.BUG:
+        if service.role == "agent" and code == UNWELCOME:
+            self.turned_away(service)
+        elif service.role == "agent" and code >= 0 and code != Exit.BUG:
             service.is_dismissed = code == DISMISSED
             service.unexplained = 0 if service.is_dismissed else code
             service.has_stopped |= code == Exit.STOPPED
         elif not self._end.done():
             self.restart(service, code)
+
+    def turned_away(self, agent: Service) -> None:
+        self.finish(RunResult(Exit.USAGE, f"{agent} was turned away, as it says above"))
 
     def restart(self, service: Service, code: int) -> None:
         if time.monotonic() - service.started > _SETTLED_S:

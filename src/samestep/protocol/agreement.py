@@ -7,6 +7,7 @@ differs, and the job must then reproduce its last steps, as every resumed job mu
 
 import shlex
 from collections.abc import Collection, Sequence
+from itertools import chain
 
 from msgspec.structs import replace
 
@@ -71,13 +72,7 @@ class Agreement:
 
 def require_same(first: Start, one: str, second: Start, other: str) -> None:
     """`one` and `other` say where each program runs. Raises `MustHalt` if they differ."""
-    for name, ours, theirs in (
-        *unlike_settings(first, second),
-        ("the phases", plan_of(first)[0], plan_of(second)[0]),
-        ("the limit in steps", first.limit, second.limit),
-        ("balance", first.balance, second.balance),
-        ("PYTHONHASHSEED", _hash_seed(first), _hash_seed(second)),
-    ):
+    for name, ours, theirs in _arguments(first, second):
         if ours != theirs:
             raise MustHalt(
                 Exit.USAGE,
@@ -89,6 +84,26 @@ def require_same(first: Start, one: str, second: Start, other: str) -> None:
             f"{one} and {other} run different versions of the program's file {files[0]}. Give "
             "every machine the same files, and run the same command again.",
         )
+
+
+def difference(job: Start, own: Start, written: Collection[str]) -> str:
+    """How a newcomer's program differs from the job's, or an empty string."""
+    for name, theirs, its in _arguments(job, own):
+        if its != theirs:
+            return f"for {name} it has {its!r}, and the job has {theirs!r}"
+    altered = (name for name in edited_inputs(job, own, written) if name in own.altered)
+    file = next(chain(edited_files(job, own), altered), "")
+    return file and f"it has another version of the program's file {file}"
+
+
+def _arguments(first: Start, second: Start) -> tuple[tuple[str, object, object], ...]:
+    return (
+        *unlike_settings(first, second),
+        ("the phases", plan_of(first)[0], plan_of(second)[0]),
+        ("the limit in steps", first.limit, second.limit),
+        ("balance", first.balance, second.balance),
+        ("PYTHONHASHSEED", _hash_seed(first), _hash_seed(second)),
+    )
 
 
 def require_one_hash_seed(job: Start, own: Start) -> None:

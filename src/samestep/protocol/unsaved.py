@@ -1,6 +1,7 @@
 """A job does not train on for long while it cannot save its checkpoints or its shared history.
 
 The rule looks only at how long saving has failed, and never at why. See journal/cannot-save.md.
+A pool is exempt, since nobody would start it again: see `Runs.outlasts_store`.
 """
 
 from samestep.core.errors import Exit

@@ -93,6 +93,7 @@ class Directive(Record, frozen=True, tag=True):
     ] = ()  # Machines of the view's `behind` that may not take a state yet.
     may_save: bool = False  # A replay may have to write this step's checkpoint again.
     plan: SavePlan = SavePlan()  # For `save`.
+    void: bool = False  # At a roll call: this step's results were spoilt, so forget them.
 
 
 class HeartbeatReply(Record, frozen=True, tag=True):
@@ -368,6 +369,7 @@ class Heartbeat(Record, frozen=True, tag=True):
     run: Enrolled = Enrolled()
     pieces: tuple[int, ...] = ()  # Those of the sharded state that it has, as of `step`.
     loose: tuple[int, ...] = ()  # The steps that have left blocks which none of `files` names.
+    is_newcomer: bool = False  # See `protocol.leader.newcomers`.
 
 
 class Packed(Record, frozen=True, tag=True):

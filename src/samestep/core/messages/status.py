@@ -72,6 +72,11 @@ class Status(Struct, kw_only=True):
     world_size: int
     machines: int
     wanted_machines: int
+    pool: tuple[int, int] | None = None  # The least and the most machines, with `--pool`.
+    turned_away: list[tuple[str, str]] = []  # The last few newcomers' addresses, and why.
+    run_s: float = 0.0  # How long this run has lasted,
+    first_time_s: float = 0.0  # and how much of that went to steps that were new.
+    unsaved: str = ""  # Why checkpoints are failing, if they are.
     steps_per_s: float | None
     step_time_s: dict[str, float]  # The mean of each phase over recent steps.
     # Each rank, and in how many recent steps it was the slowest.
@@ -100,6 +105,10 @@ class Status(Struct, kw_only=True):
     @property
     def over(self) -> bool:
         return self.state in ("finished", "stopped", "failed", "interrupted")
+
+    @property
+    def first_time_share(self) -> float | None:
+        return self.first_time_s / self.run_s if self.run_s else None
 
     @property
     def next_run(self) -> int:

@@ -44,6 +44,7 @@ class CheckpointSchedule:
     def __init__(self, history: History) -> None:
         self.step: int | None = None  # The checkpoint that is being written.
         self.essential = False  # The job cannot go on, or end, without it.
+        self.trouble = ""  # Why the last one was not saved, until one is.
         self._history = history
         self._draft: Checkpoint | None = None  # What the ranks' votes have said of it.
         self._confirmed = False  # Whether that state is known to be the job's.
@@ -139,7 +140,7 @@ class CheckpointSchedule:
 
     def learned(self, entry: Entry) -> None:
         if isinstance(entry, Checkpoint | Halt):
-            self._failing_since = 0.0
+            self._failing_since, self.trouble = 0.0, ""
         if isinstance(entry, Checkpoint):
             self._written = None
             self._recorded.add(entry.step)
@@ -174,7 +175,7 @@ class CheckpointSchedule:
         return None if self.step is None else self.joining.orders.get(agent)
 
     def take_setback(self) -> str:
-        """Why a split try has just failed. An essential checkpoint then needs a new view."""
+        """Why a try has just failed. An essential checkpoint then needs a new view."""
         setback, self._setback = self._setback, ""
         return setback
 
@@ -205,6 +206,12 @@ class CheckpointSchedule:
             if not answers or not self._others_are_late(policy, date, synced=bool(digests)):
                 return None
             self._lapses += not digests
+        is_patient = self._history.runs.outlasts_store
+        if answers and not digests and self.essential and is_patient:
+            self.trouble = answers[0].error
+            if abs(date - self._tried_at) >= min(_RETRY_S, policy.deadline_s):
+                self._setback = f"the checkpoint of step {self.step} was not saved: {self.trouble}"
+            return None
         step, self.step = self.step, None
         if answers and not digests and self.essential:
             raise MustHalt(
@@ -214,7 +221,8 @@ class CheckpointSchedule:
             )
         if answers and not digests:
             self._failing_since = self._failing_since or self._tried_at
-            if abs(date - self._failing_since) >= unsaved.UNSAVED_S:
+            self.trouble = answers[0].error
+            if abs(date - self._failing_since) >= unsaved.UNSAVED_S and not is_patient:
                 raise unsaved.cannot_save("a checkpoint", answers[0].error)
         if not digests:
             self._tried_at = self._tried_at if writers else 0.0

@@ -16,6 +16,8 @@ committed, which `consensus.lineage` relies on. The leader is always in one of t
 So every recovery is the same: each member says which state it holds, and a new view follows.
 """
 
+from msgspec.structs import replace
+
 from samestep.core.entries import (
     Break,
     Checkpoint,
@@ -38,6 +40,7 @@ from samestep.protocol.history import History
 from samestep.protocol.leader import departures, proofs
 from samestep.protocol.leader.arrivals import Arrivals
 from samestep.protocol.leader.cover import Cover
+from samestep.protocol.leader.newcomers import Newcomers
 from samestep.protocol.leader.notices import Notices
 from samestep.protocol.leader.roll_call import EndOfView, RollCall
 from samestep.protocol.leader.running import Running
@@ -53,6 +56,7 @@ class Leader:
         self.term = Term(port, history, term)
         self._port, self._history = port, history
         self._arrivals = Arrivals(self.term, needs_token=needs_token)
+        self.newcomers = Newcomers(self.term)
         self._cover = Cover(history, self.term.roster)
         reason = "a new leader took over" if self.term.members else ""
         self._phase: RollCall | Running = RollCall(self.term, self._cover, EndOfView(reason))
@@ -83,7 +87,7 @@ class Leader:
     def heartbeat(self, heartbeat: Heartbeat) -> None:
         term, agent = self.term, heartbeat.machine.id
         try:
-            if not self._arrivals.admits(heartbeat):
+            if not (self._arrivals.admits(heartbeat) and self.newcomers.admits(heartbeat)):
                 return
         except MustHalt as halt:
             return self.request_halt(halt.exit_order)
@@ -189,6 +193,8 @@ class Leader:
     # Decisions. Each appends one entry at most, and nothing is decided until that is learned.
 
     def _hear(self, message: Heartbeat | Vote | ResultList) -> None:
+        if isinstance(vote := message.vote if isinstance(message, Heartbeat) else message, Vote):
+            self.newcomers.hear(vote)
         try:
             can_decide = self._phase.hear(message)
         except MustHalt as halt:
@@ -226,6 +232,9 @@ class Leader:
         if review:
             departures.release(self.term, self.term.directive.step, is_short=self._is_short)
         decision = self._queued.pop(0) if self._queued else self._phase.decide(review=review)
+        if isinstance(decision, Trial) and self.newcomers.settle():
+            self.term.directive = replace(self.term.directive, void=True)
+            return EndOfView(self.newcomers.story)
         if isinstance(decision, View) and (why := self._history.objection_to_size(decision)):
             raise MustHalt(Exit.USAGE, why)
         return self._arrivals.before(decision) if isinstance(decision, View) else decision
@@ -249,4 +258,6 @@ class Leader:
 
     def _end_view(self, end: EndOfView | None) -> None:
         if end is not None:
+            if story := self.newcomers.story:
+                end = end._replace(reason=story, planned=False)
             self._phase = RollCall(self.term, self._cover, end)

@@ -51,6 +51,7 @@ class Roster:
         self._leaving: set[int] = set()
         self.notices: dict[int, float] = {}  # When each agent that has had notice will be gone,
         self.going: set[int] = set()  # and those members that the next view is to leave out.
+        self.tardy: set[int] = set()  # Spares of a pool that the next view is not to wait for.
         self.unstarted: set[int] = set()  # See `unstarted.py`. They are out until the next commit.
 
     def hear(self, heartbeat: Heartbeat, now: float) -> bool:
@@ -166,17 +167,19 @@ class Roster:
         return available >= wanted or (elastic and available > len(members))
 
     def choose_machines(
-        self, members: Sequence[Machine], wanted: int, *, resize: bool
+        self, members: Sequence[Machine], wanted: int, *, resize: bool, invites: bool = False
     ) -> tuple[Machine, ...] | str:
         """The next view's machines, or a phrase that says how many the job waits for.
 
         Survivors keep their places. The number changes only with `resize`, or for lack of spares.
+        `invites` means that the spares among them will have time to start the program.
         """
         left_out = self._left_out(members, wanted, resize) | self.going
-        if self.policy.pool and not resize and any(map(self._lives, members)):
+        if self.policy.pool and any(map(self._lives, members)):
             # It goes on at once with those that are left, and a spare comes in when it is ready.
             spares = (self.heartbeats[each.id] for each in self.spares(members))
             unready = {each.machine.id for each in spares if not each.activity.joining}
+            unready &= self.tardy if invites else unready
             without = self._fill(members, wanted, resize, left_out | unready | self.unstarted)
             if not isinstance(without, str) and not self._leaving:
                 return without

@@ -61,6 +61,7 @@ class Term:
         view = None if self.history.halt else self.history.view
         self.members = {machine.id: machine for machine in view.machines} if view else {}
         self.released: set[int] = set()  # Those that have left with notice in this view.
+        self.roster.tardy.clear()
         self.pace.enter_view(view)
         self.checkpoint_schedule.forget_all_but(self.roster.heartbeats)
 
@@ -91,14 +92,21 @@ class Term:
     def prepare_next_view(self, *, resize: bool) -> bool:
         """Invites the spares that a view made now would have. Returns whether they are ready."""
         members, roster = tuple(self.members.values()), self.roster
-        machines = roster.choose_machines(members, self.wanted_machines, resize=resize)
+        machines = roster.choose_machines(
+            members, self.wanted_machines, resize=resize, invites=True
+        )
         if isinstance(machines, str):
             return False
         before = self.invitations.open
         self.invitations.invite(machines, self.members, self.port.now())
         for agent, _ in self.invitations.open.items() - before.items():
             self.reply(roster.heartbeats[agent], None)
-        return self.invitations.are_ready(roster.heartbeats, roster.policy)
+        is_time = self.invitations.are_ready(roster.heartbeats, roster.policy)
+        late = {x for x in self.invitations.open if not roster.heartbeats[x].activity.joining}
+        if is_time and late and roster.policy.pool:  # Those would hold up a step.
+            roster.tardy |= late if len(late) < len(self.invitations.open) else set()
+            return False
+        return is_time
 
     def note_sharing_fails(self) -> None:
         if self.sharing is not Sharing.FAILS:

@@ -1,0 +1,145 @@
+"""A machine that comes to a running job is turned away for what would otherwise halt the job.
+
+A *newcomer* is an agent that has voted for fewer than two commits, so it may have ended no pass. It
+is judged while the job is known to be sound without it: while a member lives that is no newcomer,
+or in a pool whose run has committed a step. Otherwise the agents are starting or resuming the job.
+
+    It is turned away if its               As soon as
+    program, libraries or processor differ it has called `join`, often before it has a place
+    program fails, or keeps crashing       its agent gives up on it
+    proof has other bits                   that shows, if slots move between the job's ranks
+
+Where slots do not move, a program's results may depend on its rank, and a trial settles the proof.
+No entry of the ledger records any of this. To the job, such a machine is simply lost.
+"""
+
+from collections import deque
+from collections.abc import Iterable
+
+from samestep.core.entries import Machine, Start
+from samestep.core.errors import TURNED_AWAY, Exit, without_traceback
+from samestep.core.messages.agents import ExitOrder, Heartbeat, Trust, Vote
+from samestep.protocol.agreement import difference
+from samestep.protocol.layout import contributors
+from samestep.protocol.leader.term import Term
+
+# The facts of `Start.environment` that may change the bits of any later step.
+_KIND = "cpu", "torch cpu", "gpu", "numpy", "torch", "cuda", "cudnn"
+_OTHER_BITS = "it computes other bits than the job's machines do for the same slots"
+_REMEMBERED, _SHOWN = 1000, 5
+
+
+class Newcomers:
+    def __init__(self, term: Term) -> None:
+        self.recent: deque[tuple[str, str]] = deque(maxlen=_SHOWN)  # Addresses, and why.
+        self._term, self._port = term, term.port
+        self._history, self._roster = term.history, term.roster
+        self._proofs: dict[int, Vote] = {}  # The latest with one, by its first place.
+        self._orders: dict[int, ExitOrder] = {}  # By agent. An order may be lost.
+        self._facts: set[tuple[str, str]] = set()  # Those of the members that are no newcomers.
+        self._passed: dict[int, Start] = {}  # Each is compared once.
+
+    def admits(self, heartbeat: Heartbeat) -> bool:
+        """Answers one that it turns away."""
+        machine, start = heartbeat.machine, heartbeat.start
+        if order := self._orders.get(machine.id):
+            self._port.send(machine.id, order)
+        elif not heartbeat.is_newcomer:
+            self._passed.pop(machine.id, None)
+            self._facts.update(start.environment.items() if start else ())
+        elif why := self._objection(heartbeat):
+            self.turn_away(machine, why)
+        return machine.id not in self._orders
+
+    def hear(self, vote: Vote) -> None:
+        directive = self._term.directive
+        is_current = (vote.view, vote.step) == (directive.view, directive.step)
+        if is_current and (vote.dispute or vote.findings.work):
+            self._proofs[min(vote.machines)] = vote
+
+    @property
+    def story(self) -> str:
+        """Which members it has turned away, if any."""
+        gone = (each for each in self._term.members.values() if each.id in self._orders)
+        whys = ((x.address, self._orders[x.id].reason.removeprefix(TURNED_AWAY)) for x in gone)
+        return "; ".join(f"the machine at {at} was turned away: {why}" for at, why in whys)
+
+    def turn_away(self, machine: Machine, why: str) -> None:
+        self._port.warn(f"turned away the machine at {machine.address}: {why}")
+        self.recent.append((machine.address, why))
+        self._orders[machine.id] = order = ExitOrder(Exit.USAGE, TURNED_AWAY + why)
+        if len(self._orders) > _REMEMBERED:
+            del self._orders[next(iter(self._orders))]
+        self._port.send(machine.id, order)
+        self._roster.forget(machine.id)
+
+    def settle(self) -> bool:
+        """Turns away the newcomers whose proofs dispute a step. Returns whether there were any.
+
+        Past 32 machines votes are merged, and those in one vote share the blame.
+        """
+        view, directive = self._history.view, self._term.directive
+        assert view is not None
+        voters, attempt = contributors(view, directive.following), (view.number, directive.step)
+        votes = [each for each in self._proofs.values() if (each.view, each.step) == attempt]
+
+        def new_in(vote: Vote) -> list[Machine]:
+            heard = (self._roster.heartbeats.get(voters[place].id) for place in vote.machines)
+            return [each.machine for each in heard if each and each.is_newcomer]
+
+        old = [each for each in votes if len(new_in(each)) < len(each.machines)]
+        known = {key: digest for each in old for key, digest in each.findings.work.items()}
+        if not (known and self._slots_move and self._elders):
+            return False
+        odd = {
+            machine
+            for vote in votes
+            if vote.dispute or any(known.get(k, x) != x for k, x in vote.findings.work.items())
+            for machine in new_in(vote)
+        }
+        for machine in sorted(odd, key=voters.index):
+            self.turn_away(machine, _OTHER_BITS)
+        return bool(odd)
+
+    def _objection(self, heartbeat: Heartbeat) -> str:
+        history, start, failure = self._history, heartbeat.start, heartbeat.failure
+        is_unseen = start is not None and self._passed.get(heartbeat.machine.id) != start
+        is_doubted, is_over = Trust.DOUBTED in heartbeat.trust, heartbeat.loop.exited and not start
+        if not (is_unseen or failure or is_doubted or is_over) or history.start is None:
+            return ""
+        elders = self._elders
+        # A launcher that starts all of a job's agents means to resume it, perhaps with an edit.
+        if not (elders or (history.runs.is_proven_pool and not heartbeat.process.crew)):
+            return ""
+        if start and is_unseen:
+            programs = [history.start, *(each.start for each in elders[:1] if each.start)]
+            if why := self._difference(start, programs):
+                return why
+            live = self._passed.keys() & self._roster.heartbeats.keys()
+            self._passed = {x: self._passed[x] for x in live} | {heartbeat.machine.id: start}
+        # Without elders, only a step that has been run before is known to be possible.
+        is_possible = elders or not (start and heartbeat.step >= history.cursor)
+        if failure and failure.code in (Exit.FAILED, Exit.USAGE) and is_possible:
+            return without_traceback(failure.reason)
+        if is_over:
+            return "its program ended without calling `samestep.join`"
+        return _OTHER_BITS if is_doubted and elders and self._slots_move else ""
+
+    def _difference(self, start: Start, programs: Iterable[Start]) -> str:
+        for job in programs:
+            for name in _KIND:
+                own, theirs = start.environment.get(name), job.environment.get(name)
+                if own and theirs and own != theirs and (name, own) not in self._facts:
+                    return f"its {name} is {own} and the job's is {theirs}, so bits may differ"
+            if why := difference(job, start, self._history.written):
+                return why
+        return ""
+
+    @property
+    def _elders(self) -> list[Heartbeat]:
+        return [each for each in self._term.member_heartbeats if not each.is_newcomer]
+
+    @property
+    def _slots_move(self) -> bool:
+        start = self._history.start
+        return self._roster.policy.pool or (start is not None and start.balance)
