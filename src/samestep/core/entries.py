@@ -150,8 +150,9 @@ class Placement(Record, frozen=True):
     """Which machines hold each piece. See `core.shards.placement`."""
 
     copies: int
-    seats: tuple[int, ...]  # Places in the view.
-    owners: tuple[int, ...]  # For each piece, an index into `seats`.
+    seats: tuple[int, ...]  # Places among the view's machines that are not `behind`.
+    owners: tuple[int, ...]  # For each piece, an index into `copysets`.
+    copysets: tuple[tuple[int, ...], ...] = ()  # Such places, with the owner first.
 
 
 class Stock(Record, frozen=True):

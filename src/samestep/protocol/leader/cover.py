@@ -17,6 +17,8 @@ may never. A follower gets its state from a peer, so the leader can know that it
 
 It is not let go during a step that recalls others. One of those may have missed the pass before
 that step, which a follower with an older state would run, and then have nothing to compare with.
+
+In a sharded job only the view's machines that are `behind` follow, and none is let go: `entering.py`.
 """
 
 from collections.abc import Collection, Sequence
@@ -42,7 +44,6 @@ _LINGER_S = 0.02  # A shorter step costs little to compute again, and would feel
 def may_cover(history: History, policy: Policy) -> bool:
     """Whether the job may go on without some of its ranks, as far as the ledger says."""
     balances = history.start is not None and history.start.balance
-    balances &= history.sharding is None  # Every machine holds pieces, so none can be left out.
     settled = history.trial is None and history.broke_at is None and not history.finished
     settled &= history.view is None or history.view.ahead != history.cursor
     balances &= not is_needed_by_all(history, policy)
@@ -78,7 +79,9 @@ class Cover:
         self.all_keep_from = self.keep_from
         if needs_all:
             self.need_all(step)
-        if self.is_on(step) and self.recalls(step):
+        if view.shards:
+            self.following, self._stateless = view.behind, set(view.behind)
+        elif self.is_on(step) and self.recalls(step):
             self._relieve(sorted(self._stateless))
         elif self.is_on(step):
             self._relieve([*view.behind, *stay, *self._short_of_workers()])
@@ -94,7 +97,7 @@ class Cover:
     def hear(self, heartbeat: Heartbeat) -> bool:
         """Takes a heartbeat of this view. Returns whether its machine waits to be let go."""
         agent = heartbeat.machine.id
-        if agent not in self.held_back:
+        if agent not in self.held_back or self._view.shards:
             return False
         if not (any(heartbeat.trust) or heartbeat.trouble or heartbeat.loop.rewind):
             if not heartbeat.activity.joining:
@@ -109,6 +112,11 @@ class Cover:
     @property
     def is_allowed(self) -> bool:
         return not self.needs_parts and may_cover(self._history, self._roster.policy)
+
+    @property
+    def covers_late(self) -> bool:
+        """A sharded step frees its gradients, so covering would cost more than most waits."""
+        return self.is_allowed and self._history.sharding is None
 
     def is_on(self, step: int) -> bool:
         """Whether this step may pass without a machine that is late or a worker that is new."""
@@ -125,7 +133,8 @@ class Cover:
 
     def lingers(self, step: int) -> bool:
         """Whether workers wait for slots to cover. See `protocol.member.assignments`."""
-        return step >= self._lingers_from and self.is_on(step) and self.lateness.usual_s > _LINGER_S
+        is_worthwhile = self.covers_late and self.lateness.usual_s > _LINGER_S
+        return step >= self._lingers_from and self.is_on(step) and is_worthwhile
 
     def stop_lingering(self, step: int) -> None:
         """Every rank waits. Some slots may contribute a key only after the loop over the parts."""
@@ -141,6 +150,10 @@ class Cover:
         self, step: int, result_bytes: int, *, needs_all: bool, recall: bool = False
     ) -> None:
         """Chooses who follows at `step`. The step before had results of this size."""
+        if self._history.sharding:
+            self.keep_from = self.all_keep_from = step
+            self._needs_all_at = step if needs_all else self._needs_all_at
+            return
         self._judge_guesses(step)
         self._let_go(self._joined)
         before, awaited = self.following, not self._keep_results(step, result_bytes)

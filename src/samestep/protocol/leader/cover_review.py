@@ -37,6 +37,8 @@ class CoverReview:
         """Once the step is overdue, asks who is waiting, and ends the view to cover the rest."""
         term, cover, lateness = self._term, self._cover, self._cover.lateness
         step, now = term.directive.step, term.port.now()
+        if not cover.covers_late:
+            return None
         if cover.waits_in_vain(step) and not self._left:
             return EndOfView("the others cover for workers that have yet to join", planned=True)
         agents = [machine.id for machine in cover.contributors]

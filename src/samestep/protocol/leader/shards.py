@@ -1,16 +1,17 @@
 """The leader's part in sharded state: whether every piece is still there, and where each goes."""
 
-from collections.abc import Mapping
+from collections import Counter
+from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
-from samestep.core.entries import Machine, Sharding, Shards, Stock, View
+from samestep.core.entries import Machine, Sharding, Shards, StateSource, Stock, View
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Heartbeat
 from samestep.core.shards.placement import holders, place
 from samestep.protocol.halt import MustHalt, other_cut
 from samestep.protocol.history import History
-from samestep.protocol.layout import possible_holders
+from samestep.protocol.layout import contributors, possible_holders
 
 
 def are_whole(history: History, step: int, heartbeats: Mapping[int, Heartbeat]) -> bool:
@@ -30,11 +31,12 @@ def placed(
     heartbeats = near if are_whole(history, view.start, near) else heard
     cut, stock = (sharding.copies, sharding.lengths), _stock(view.start, heartbeats)
     before = old.shards.placement if old.shards else place(possible_holders(old), *cut)
-    placement = place(possible_holders(view), *cut, (before, old.machines), stock)
+    placement = place(_seats(history, view), *cut, (before, contributors(old, old.behind)), stock)
+    machines = contributors(view, view.behind)
     moving = {
         piece
         for piece, places in enumerate(holders(placement))
-        if any(piece not in stock.get(view.machines[each], ()) for each in places)
+        if any(piece not in stock.get(machines[each], ()) for each in places)
     }
     sources = (Stock(machine, tuple(sorted(has & moving))) for machine, has in stock.items())
     shards = Shards(sharding.tensors, placement, tuple(each for each in sources if each.pieces))
@@ -59,7 +61,45 @@ def should_move(history: History, view: View) -> bool:
     if history.sharding is None or history.cursor <= view.ahead:
         return False
     has_changed = view.shards and view.shards.placement.copies != history.sharding.copies
-    return bool(has_changed) or len(possible_holders(view)) < len(view.machines)
+    seats = view.shards.placement.seats if view.shards else possible_holders(view)
+    return bool(has_changed) or len(seats) + len(view.behind) < len(view.machines)
+
+
+def is_at_risk(history: History, view: View) -> bool:
+    """Whether this view has just left pieces with one holder, which only a checkpoint can back."""
+    old = history.recent_views[-2].shards if len(history.recent_views) > 1 else None
+    if view.shards is None or old is None or view.shards.placement.copies == 1:
+        return False
+    return len(view.shards.placement.seats) == 1 < len(old.placement.seats)
+
+
+def weakest_copies(history: History, heartbeats: Iterable[Heartbeat]) -> int | None:
+    """How many of these machines have the piece that fewest have. None before there are pieces.
+
+    Machines report a commit one after another, so a holder's older report counts too.
+    """
+    view, sharding = history.view, history.sharding
+    if view is None or sharding is None:
+        return None
+    heard = [each for each in heartbeats if each.pieces]
+    step = max((each.step for each in heard), default=0)
+    copies = Counter(
+        piece
+        for each in heard
+        if each.step == step or (each.machine in view.machines and each.view == view.number)
+        for piece in each.pieces
+    )
+    least = min(copies[piece] for piece in range(len(sharding.lengths)))
+    return min(least, sharding.copies)
+
+
+def _seats(history: History, view: View) -> dict[int, Machine]:
+    """With `balance` nobody is to wait for a machine that enters, so it owns nothing at first."""
+    assert history.sharding is not None and history.start is not None
+    seats = possible_holders(view)
+    settled = {place: each for place, each in seats.items() if each.id not in view.needy}
+    is_entry = history.start.balance and view.source is StateSource.LIVE and not view.ahead
+    return settled if is_entry and len(settled) >= history.sharding.copies else seats
 
 
 def _stock(step: int, heartbeats: Mapping[int, Heartbeat]) -> dict[Machine, set[int]]:

@@ -15,8 +15,8 @@ from samestep.core.blocks import Block
 from samestep.core.entries import Placement, View
 from samestep.core.messages.blocks import Label
 from samestep.core.reduce.combine import Bytes
-from samestep.core.shards.placement import holders_of
-from samestep.protocol.layout import checkpoint_sharers
+from samestep.core.shards.placement import holders, holders_of
+from samestep.protocol.layout import checkpoint_sharers, contributors
 from samestep.protocol.member.context import Context
 from samestep.protocol.member.shards import moves
 from samestep.protocol.member.shards.pieces import Held
@@ -25,7 +25,7 @@ from samestep.protocol.member.shards.pieces import Held
 def share_of_pieces(placement: Placement, view: View, share: tuple[int, int]) -> list[int]:
     """Each piece belongs to its owner's share, if that has one."""
     numbers = {machine: number for number, machine in enumerate(checkpoint_sharers(view))}
-    owners = enumerate(view.machines[placement.seats[seat]] for seat in placement.owners)
+    owners = enumerate(view.machines[places[0]] for places in holders(placement))
     return [piece for piece, owner in owners if numbers.get(owner, piece) % share[1] == share[0]]
 
 
@@ -74,8 +74,9 @@ class PieceSaving:
         while self._foreign and self._fetching + self._writing < moves.AT_ONCE:
             assert pieces.placement is not None and context.view is not None
             label = Label(moves.TO_SAVE, self._step, self._foreign.popleft())
-            holders = holders_of(pieces.placement, label.index)
-            holder = context.view.machines[holders[(context.place or 0) % len(holders)]]
+            places = holders_of(pieces.placement, label.index)
+            machines = contributors(context.view, context.view.behind)
+            holder = machines[places[(context.place or 0) % len(places)]]
             self._fetching += 1
             context.swarm.want(label, holder, partial(self._fetched, label))
 

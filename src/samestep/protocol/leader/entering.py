@@ -1,0 +1,86 @@
+"""How new workers come into a sharded job with `balance`, without holding up a step.
+
+    The machine's workers       It is                         It has
+    have yet to call `join`     `behind`, for a whole view    no slot, piece or vote
+    wait in `join`              needy, in the next view       a vote
+    have had a step committed   like any other, in the next   slots and pieces too
+
+So it fetches the state and proves itself while the others compute one step, whose new weights it
+gets as they do. Nobody keeps a result for it. A machine that still has some workers stays in, with
+fewer slots until the new ones have entered. See journal/entering.md.
+"""
+
+from collections.abc import Sequence
+from itertools import accumulate
+
+from msgspec.structs import replace
+
+from samestep.core.entries import Machine, StateSource, View
+from samestep.core.messages.agents import Heartbeat
+from samestep.protocol.leader.cover import Cover
+from samestep.protocol.leader.recovery import Recovery
+from samestep.protocol.leader.term import Term
+from samestep.protocol.shared_slots import even_counts
+
+_GRAIN = 64
+
+
+def starting(
+    term: Term, cover: Cover, machines: Sequence[Machine], plan: Recovery, least: int
+) -> tuple[int, ...]:
+    """The ids of the machines that the next view goes on without, if `least` others are left."""
+    history, view = term.history, term.history.view
+    is_live = plan.source is StateSource.LIVE and not plan.ahead
+    if view is None or not (history.sharding and is_live and cover.is_on(plan.start)):
+        return ()
+    was, will_be = _first_ranks(view.machines), _first_ranks(machines)
+    was |= {agent: first for agent, (first, _) in term.invitations.open.items()}
+
+    def is_ready(heartbeat: Heartbeat) -> bool:
+        """A worker that waits in `join` is started again if it gets another rank."""
+        agent = heartbeat.machine.id
+        if any(heartbeat.trust):
+            return agent in term.members and heartbeat.step == plan.start
+        return heartbeat.activity.joining and was.get(agent) == will_be[agent]
+
+    behind = tuple(agent for agent in plan.needy if not is_ready(term.roster.heartbeats[agent]))
+    least = max(least, term.roster.policy.min_machines or 1)
+    return behind if len(machines) - len(behind) >= least else ()
+
+
+def is_due(term: Term, view: View) -> bool:
+    """Whether a machine that is behind waits in `join`."""
+    heard = map(term.roster.heartbeats.get, view.behind if view.shards else ())
+    return any(each and each.view == view.number and each.activity.joining for each in heard)
+
+
+def counts(term: Term, cover: Cover, view: View, step: int) -> tuple[int, ...] | None:
+    """Each place's slots, by its workers that have the state. None if all have."""
+    if view.shards is None or not cover.is_allowed or step < term.history.cursor:
+        return None
+    if view.source is not StateSource.LIVE:
+        return None
+    able = []
+    for machine in view.machines:
+        heartbeat = term.roster.heartbeats.get(machine.id)
+        if machine.id in view.behind or (step == view.start and machine.id in view.needy):
+            able.append(0)
+        elif heartbeat is None:
+            able.append(machine.workers)
+        else:
+            able.append(sum(map(bool, heartbeat.trust)))
+    if not any(able) or sum(able) == view.world_size:
+        return None
+    usual = term.pace.counts or [machine.workers for machine in view.machines]
+    weighted = {
+        place: replace(machine, workers=1 + _GRAIN * usual[place] * able[place] // machine.workers)
+        for place, machine in enumerate(view.machines)
+        if able[place]
+    }
+    found = dict(zip(weighted, even_counts(term.history.slots, [*weighted.values()]), strict=True))
+    return tuple(found.get(place, 0) for place in range(len(able)))
+
+
+def _first_ranks(machines: Sequence[Machine]) -> dict[int, int]:
+    firsts = accumulate((each.workers for each in machines), initial=0)
+    return dict(zip((each.id for each in machines), firsts, strict=False))
