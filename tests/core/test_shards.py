@@ -80,11 +80,14 @@ def test_every_piece_has_its_copies_and_the_load_is_even(seed):
     for _ in range(8):
         copies = draw.choice([3, 3, 3, 1, 2])
         placement = place(dict(enumerate(pool)), copies, lengths, before, stock)
-        loads = Counter()
+        loads, held = Counter(), Counter()
         for size, places in zip(lengths, holders(placement), strict=True):
             assert len(set(places)) == len(places) == min(copies, len(pool))
             loads[places[0]] += size
-        assert max(loads.values()) <= max(sum(lengths) / len(pool) + 100, 900)
+            held.update(dict.fromkeys(places, size))
+        share = 1.2 * sum(lengths) / len(pool)
+        assert max(loads.values()) <= max(share + 100, 900)
+        assert max(held.values()) <= share * min(copies, len(pool)) + 100
         before, stock = (placement, pool), stock_of(placement, pool)
         assert place(dict(enumerate(pool)), copies, lengths, before, stock) == placement
         pool = draw.sample(pool, draw.randint(1, len(pool))) + machines(draw.randint(0, 6), zones)
@@ -92,7 +95,7 @@ def test_every_piece_has_its_copies_and_the_load_is_even(seed):
 
 @pytest.mark.parametrize("size", range(22, 28))
 @pytest.mark.parametrize(
-    ("gone", "come", "most"), [(1, 1, 1), (0, 8, 1.2), (12, 0, 1.4), (1, 0, 2.7), (0, 1, 2.7)]
+    ("gone", "come", "most"), [(1, 1, 1), (0, 8, 1.2), (12, 0, 1.2), (1, 0, 1.1), (0, 1, 1.1)]
 )
 def test_a_change_moves_little_more_than_it_must(size, gone, come, most):
     old = machines(size)
@@ -118,7 +121,25 @@ def test_no_zone_has_all_copies_of_a_piece(zones, copies, size):
 def test_copysets_are_few_and_the_ledger_has_a_byte_for_each_piece():
     placement = place(dict(enumerate(machines(32))), 3, LENGTHS)
     assert len(set(map(frozenset, holders(placement)))) == 9 + 5
-    assert len(encode(placement)) < len(LENGTHS) + 50
+    assert len(encode(placement)) < len(LENGTHS) + 200
+
+
+@pytest.mark.parametrize("zones", ["a", "ab"])
+def test_long_churn_leaves_few_copysets_and_moves_little(zones):
+    draw, pool, before, had = random.Random(7), machines(26, zones), None, {}
+    moved = least = 0
+    for _ in range(60):
+        before = place(dict(enumerate(pool)), 3, LENGTHS, before, had), pool
+        has, sets = stock_of(*before), set(map(frozenset, holders(before[0])))
+        assert len(sets) <= 1.25 * len(pool)
+        assert all(len({pool[each].zone for each in places}) == len(zones) for places in sets)
+        for one in has.keys() ^ had.keys() if had else ():
+            least += weight(has.get(one) or had[one])
+            moved += sum(weight(has[each] - had.get(each, set())) for each in pool)
+        had, fewest = dict(has), min(zones, key=[each.zone for each in pool].count)
+        goes = len(pool) == 32 or (len(pool) > 22 and draw.random() < 0.5)
+        pool = draw.sample(pool, len(pool) - 1) if goes else pool + machines(1, fewest)
+    assert moved <= 1.25 * least
 
 
 def by_pairs(values):

@@ -1,7 +1,7 @@
 """A sharded job with `balance`, on machines that come and go, and whose workers are slow to start.
 
-Beside all the checks of `shards`, no step may wait for a worker that has yet to call `join`, and the
-job may go back to a checkpoint only if the faults have left it no other way.
+Beside all the checks of `shards`, the job may go back to a checkpoint only if the faults have left
+it no other way.
 """
 
 from msgspec.structs import replace
@@ -17,7 +17,9 @@ from .world import require
 
 class SlowWorker(ShardedWorker):
     def _work(self, duration_s, then, *arguments):
-        is_start = arguments and isinstance(arguments[0], Joined) and self.job.referee.history.cursor
+        is_start = (
+            arguments and isinstance(arguments[0], Joined) and self.job.referee.history.cursor
+        )
         super()._work(self.job.start_s if is_start else duration_s, then, *arguments)
 
 
@@ -46,12 +48,26 @@ class ChurnReferee(ShardedReferee):
 class ChurnJob(ShardedJob):
     AGENT, REFEREE = ChurnAgent, ChurnReferee
 
-    def __init__(self, world, workers, *, steps, start_s, compute_s, slots=16, **options):
+    def __init__(
+        self,
+        world,
+        workers,
+        *,
+        steps,
+        start_s,
+        compute_s,
+        slots=16,
+        every_s=2,
+        balance=True,
+        **options,
+    ):
         self.start_s, self.may_replay = start_s, False
-        policy = Policy(len(workers), 1, deadline_s=20, machine_timeout_s=1, checkpoint_every_s=2)
+        policy = Policy(
+            len(workers), 1, deadline_s=20, machine_timeout_s=1, checkpoint_every_s=every_s
+        )
         sizes = {"workers": workers, "steps": steps, "slots": slots, "compute_s": compute_s}
         super().__init__(world, coordinators=1, policy=policy, **sizes, **options)
-        self.start = replace(self.start, balance=True)
+        self.start = replace(self.start, balance=balance)
 
     def strike(self, agents=(), workers=()):
         """Notes whether what is left is sure to be enough, by looking into the machines."""
@@ -66,7 +82,9 @@ class ChurnJob(ShardedJob):
         step, upto = max([x.step for x in contexts], default=0), self.referee.history.matching.upto
         members = [x for x in contexts if x.place is not None and x.step >= step - 1]
         have = {x for each in members if each.step == step for x in each.pieces.stock}
-        old = [x for each in members for x in each.local_workers.all if x.trusted and x.since <= upto]
+        old = [
+            x for each in members for x in each.local_workers.all if x.trusted and x.since <= upto
+        ]
         self.may_replay |= len(have) < len(LENGTHS) or len(old) < 2
 
 

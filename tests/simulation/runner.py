@@ -2,7 +2,7 @@
 
 from functools import partial
 
-from . import consensus, departures, forks, job, links, moves, shards, stores
+from . import churn, consensus, departures, forks, job, links, moves, shards, stores
 from .world import Violation, World
 
 SCENARIOS = {
@@ -15,6 +15,8 @@ SCENARIOS = {
     "metrics": job.simulate_with_callback,
     "survivors": job.simulate_survivors,
     "shards": shards.simulate,
+    "churn": churn.simulate,
+    "entering": churn.simulate_any_fault,
     "stores": stores.simulate,
     "forks": forks.simulate,
     "links": links.simulate,

@@ -235,8 +235,9 @@ class ShardedReferee(Referee):
     def reported(self, index, entry):
         view, events = self.history.view, self._world.events
         if isinstance(entry, Commit) and entry.step:
-            held = [self.holdings[view.number, entry.step, each] for each in view.machines]
-            least = min(self._job.copies, len(view.machines) - (view.survivor is not None))
+            voters = [each for each in view.machines if each.id not in view.behind]
+            held = [self.holdings[view.number, entry.step, each] for each in voters]
+            least = min(self._job.copies, len(voters) - (view.survivor is not None))
             for piece in range(len(LENGTHS)):
                 copies = sum(piece in each for each in held)
                 require(copies >= max(least, 1), f"piece {piece} has only {copies} copies")

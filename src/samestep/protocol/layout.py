@@ -66,8 +66,12 @@ def ranks_by_place(view: View) -> list[range]:
 
 
 def possible_holders(view: View) -> dict[int, Machine]:
-    """By place, the machines that may hold pieces. A survivor that waits can update none."""
-    found = enumerate(zip(view.machines, ranks_by_place(view), strict=True))
+    """The machines that may hold pieces, by their places among those that are not `behind`.
+
+    A survivor that waits can update none.
+    """
+    pairs = zip(view.machines, ranks_by_place(view), strict=True)
+    found = enumerate(pair for pair in pairs if pair[0].id not in view.behind)
     return {place: machine for place, (machine, ranks) in found if [*ranks] != [view.survivor]}
 
 

@@ -26,6 +26,7 @@ def mended(
         mending.put(piece, each)
     mending.shed_copies()
     mending.add_copies(stock)
+    mending.found_copysets()
     mending.spread_over_zones()
     mending.level()
     mending.dissolve()
@@ -38,7 +39,7 @@ class _Mending:
         self._zones, self._copies, self._lengths = zones, copies, lengths
         self._groups: defaultdict[Copyset, dict[int, None]] = defaultdict(dict)  # Their pieces.
         self._loads = dict.fromkeys(zones, 0)
-        share = sum(lengths) * copies / len(zones)
+        self._share = share = sum(lengths) * copies / len(zones)
         self._most, self._least = FULLEST * share, EMPTIEST * share
 
     def put(self, piece: int, new: Copyset) -> None:
@@ -68,6 +69,7 @@ class _Mending:
                     not self._fits(first, x),
                     -self._spread(old | {x}) * self._fits(first, x),
                     first not in stock.get(x, ()),
+                    self._loads[x] >= self._least,
                     old | {x} not in self._groups,
                     self._loads[x],
                     x,
@@ -77,6 +79,22 @@ class _Mending:
             )
             self.put(first, old | {taker})
             self._give(old, None, taker)
+
+    def found_copysets(self) -> None:
+        """Machines that come together hold the same pieces, which they take from the fullest."""
+        loads, spread = self._loads, min(len(set(self._zones.values())), self._copies)
+        empty = [place for place, load in loads.items() if not load]
+        while len(empty) >= self._copies:
+            new: Copyset = frozenset()
+            for _ in range(self._copies):
+                _, at = min((-self._spread(new | {x}), at) for at, x in enumerate(empty))
+                new |= {empty.pop(at)}
+            while self._spread(new) == spread:
+                old = max(self._groups, key=lambda each: sum(map(loads.__getitem__, each)))
+                piece = next(reversed(self._groups[old]))
+                if loads[min(new)] + self._lengths[piece] > self._share or old == new:
+                    break
+                self.put(piece, new)
 
     def spread_over_zones(self) -> None:
         for _ in range(self._copies - 1):
@@ -92,14 +110,18 @@ class _Mending:
         loads = self._loads
         while True:
             order = sorted(loads, key=loads.__getitem__)
-            pairs = (
+            pairs = [
                 (giver, taker)
                 for taker in order
                 for giver in reversed(order)
                 if loads[taker] < self._least or loads[giver] > self._most
                 if loads[giver] > loads[taker]
-            )
-            if not any(self._relieve(*pair) for pair in pairs):
+            ]
+            if any(self._relieve(*pair) for pair in pairs):
+                continue
+            # A machine's memory counts for more than the zones.
+            overfull = (pair for pair in pairs if loads[pair[0]] > self._most)
+            if not any(self._relieve(*pair, keeps_zones=False) for pair in overfull):
                 return
 
     def dissolve(self) -> None:
@@ -117,7 +139,7 @@ class _Mending:
             for piece in pieces if old in self._groups else ():  # No part of it is worth moving.
                 self.put(piece, old)
 
-    def _relieve(self, giver: int, taker: int) -> bool:
+    def _relieve(self, giver: int, taker: int, *, keeps_zones: bool = True) -> bool:
         """Prefers a copyset that goes whole, or into one that is there. Returns whether one did."""
         gap = self._loads[giver] - self._loads[taker]
         most = min(self._most - self._loads[taker], self._loads[giver] - self._least, gap - 1)
@@ -125,7 +147,7 @@ class _Mending:
             (new not in self._groups, self._size(old) > most, -self._size(old), [*old], old)
             for old in self._groups
             if giver in old and taker not in old
-            if self._spread(new := old - {giver} | {taker}) >= self._spread(old)
+            if self._spread(new := old - {giver} | {taker}) >= self._spread(old) * keeps_zones
         ]
         return any(self._give(old, giver, taker, most) for *_, old in sorted(choices))
 

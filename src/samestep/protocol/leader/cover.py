@@ -18,7 +18,7 @@ may never. A follower gets its state from a peer, so the leader can know that it
 It is not let go during a step that recalls others. One of those may have missed the pass before
 that step, which a follower with an older state would run, and then have nothing to compare with.
 
-In a sharded job only the view's machines that are `behind` follow, and none is let go: `entering.py`.
+In a sharded job only the machines that are `behind` follow, and none is let go. See `entering.py`.
 """
 
 from collections.abc import Collection, Sequence

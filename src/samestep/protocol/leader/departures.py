@@ -20,6 +20,7 @@ from samestep.core.entries import StateSource, View
 from samestep.core.errors import DEPARTURE, Exit
 from samestep.core.messages.agents import ExitOrder, Heartbeat
 from samestep.core.shards.placement import holders
+from samestep.protocol.layout import contributors
 from samestep.protocol.leader.carried import is_needed_by_all
 from samestep.protocol.leader.recovery import latest_restore, newest_checkpoint
 from samestep.protocol.leader.term import Term
@@ -136,7 +137,7 @@ def _is_source(term: Term, heartbeat: Heartbeat, step: int) -> bool:
 
 def _have_arrived(term: Term, view: View, pieces: tuple[int, ...]) -> bool:
     assert view.shards is not None
-    heard = (term.roster.heartbeats.get(machine.id) for machine in view.machines)
+    heard = (term.roster.heartbeats.get(machine.id) for machine in contributors(view, view.behind))
     is_live = view.source is StateSource.LIVE
     held = [{*x.pieces} if x and x.view == view.number and is_live else set() for x in heard]
     places = holders(view.shards.placement)

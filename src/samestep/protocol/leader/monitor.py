@@ -99,7 +99,8 @@ class Monitor:
         # A machine whose workers have exited may still owe another the state.
         owing = at_start and not self._exited.issuperset(view.needy)
         working, released = contributors(view, self._term.directive.following), self._term.released
-        for machine in working + (self._sources if at_start and not view.behind else ()):
+        sources = self._sources if at_start and (view.shards or not view.behind) else ()
+        for machine in working + sources:
             is_needed = owing or machine.id not in self._exited
             if is_needed and machine.id not in released and self._term.roster.lost(machine):
                 return f"the machine at {machine.address} went silent"

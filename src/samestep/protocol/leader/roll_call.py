@@ -23,7 +23,7 @@ from samestep.core.reduce.spec import spell
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import first_job_id
 from samestep.protocol.layout import ranks_by_place
-from samestep.protocol.leader import carried, departures, shards, survivor, unstarted
+from samestep.protocol.leader import carried, departures, entering, shards, survivor, unstarted
 from samestep.protocol.leader.cover import Cover
 from samestep.protocol.leader.leavers import Leavers, reason_to_stay
 from samestep.protocol.leader.proofs import least_trust, rank_to_restart
@@ -72,7 +72,7 @@ class RollCall:
         if any(each.loop.needs_own_slots for each in term.member_heartbeats):
             term.note_sharing_fails()
         # The members whose answers are not waited for.
-        self._excused = {*end.late, *term.directive.following} if cover.is_allowed else set()
+        self._excused = {*end.late, *term.directive.following} if cover.covers_late else set()
         self._agent_by_home = {each.home: agent for agent, each in members.items()}
         self._began_at = self._answered_at = term.port.now()
         self._complete_at: float | None = None
@@ -112,7 +112,7 @@ class RollCall:
             return None
         silent = len(self._unanswered)
         patience_s = self._cover.lateness.roll_call_s(silent, len(self._members) - silent)
-        if self._cover.is_allowed and self._port.now() - self._answered_at > patience_s:
+        if self._cover.covers_late and self._port.now() - self._answered_at > patience_s:
             self._excused = set(self._members)
         self._choose_policy()
         # The wait for a checkpoint, below, starts again if the job has to wait for anything else.
@@ -157,6 +157,9 @@ class RollCall:
         donors = [each for each in recovery.donors if each not in leavers]
         lasting = [x for x in donors if x in machines or x.id not in roster.notices]
         recovery = recovery._replace(donors=tuple(lasting or donors))
+        if starting := entering.starting(self._term, self._cover, machines, recovery, 1):
+            needy = tuple(each for each in recovery.needy if each not in starting)
+            recovery, behind = recovery._replace(needy=needy), starting
         return self._view(machines, recovery, leavers, behind)
 
     def _plan(self, machines: tuple[Machine, ...], *, patient: bool) -> Recovery | None:
@@ -283,7 +286,7 @@ class RollCall:
         """A plan to go on from live workers, with the machines that must catch up by following."""
         history, policy = self._history, self._roster.policy
         heartbeats = self._roster.within_reach(machines)
-        if not self._cover.is_allowed or any(x.loop.rewind for x in self._term.member_heartbeats):
+        if not self._cover.covers_late or any(x.loop.rewind for x in self._term.member_heartbeats):
             return None
         if self._term.matches_at == history.cursor:
             return None

@@ -15,7 +15,7 @@ from samestep.core.messages.agents import (
 )
 from samestep.protocol.agreement import Agreement
 from samestep.protocol.layout import among_contributors, may_leave_one, vote_heads
-from samestep.protocol.leader import carried, departures, proofs, shards
+from samestep.protocol.leader import carried, departures, entering, proofs, shards
 from samestep.protocol.leader.closing import REPLAYED, close_step
 from samestep.protocol.leader.cover import Cover
 from samestep.protocol.leader.cover_review import CoverReview
@@ -47,6 +47,8 @@ class Running:
             proofs.least_trust(term.member_heartbeats) <= Trust.COMPUTE_UNTESTED
         )
         self._self_test_step = proofs.self_test_step(term.history, view, term.roster.policy)
+        if shards.is_at_risk(term.history, view):
+            term.checkpoint_schedule.hasten()
         term.routing_choice.enter_view(view)
         term.pace.fit_counts(term.history.slots, term.routing_choice.sides)
         self._cover.enter_view(view, needs_all=self._needs_all(view.start))
@@ -100,6 +102,8 @@ class Running:
     def decide(self, *, review: bool) -> Entry | EndOfView | None:
         """With `review`, it also looks for faults. Raises `MustHalt`."""
         term, monitor = self._term, self._monitor
+        if self._view.shards and self._view.behind and not self._cover.is_on(term.directive.step):
+            return EndOfView("the step needs every rank", planned=True)
         if self._may_admit and not monitor.fault:
             return self._admit()
         if review:
@@ -274,6 +278,11 @@ class Running:
             return EndOfView(f"resizing to {term.wanted_machines} machines", resize=True)
         if step == term.history.cursor and shards.should_move(term.history, self._view):
             return EndOfView("to place the sharded state anew", planned=True)
+        if self._view.shards and self._view.behind and self._needs_all(step):
+            self._cover.need_all(step)
+            return EndOfView("the step needs every rank", planned=True)
+        if entering.is_due(term, self._view):
+            return EndOfView("new workers have called `join`", planned=True)
         for follower in map(term.members.__getitem__, self._cover.following):
             if term.roster.lost(follower):
                 return EndOfView(f"the machine at {follower.address} went silent")
@@ -305,7 +314,7 @@ class Running:
         if self._all_voted or not is_late:
             return None
         may_cover = cover.is_on(step) and not cover.recalls(step) and cover.may_lose(going)
-        if may_cover and step > self._view.start and not term.directive.save:
+        if may_cover and cover.covers_late and step > self._view.start and not term.directive.save:
             reason = "the others cover for machines whose notice is short"
             return EndOfView(reason, planned=True, late=tuple(sorted(going)))
         return self._departure()
@@ -348,6 +357,7 @@ class Running:
         self._nears_stop = term.stop_requested or step + 1 == until
         self._tally = Tally(self._view.number, step)
         self._opened_serial, self._opened_at = term.directive.serial + 1, term.port.now()
+        self._counts = entering.counts(term, self._cover, self._view, step)
         self._review, self._witness = CoverReview(term, self._cover), None
         if self._cover.must_prove(step) if term.balances else self._untested:
             working = [
@@ -406,7 +416,7 @@ class Running:
             last=step == history.limit,
             needs_witness=witnessed,
             witness=self._witness if witnessed else None,
-            counts=term.pace.counts if term.balances and step >= ahead else None,
+            counts=(self._counts or term.pace.counts) if term.balances and step >= ahead else None,
             following=cover.following,
             loads=term.pace.loads if cover.following else b"",
             covers=cover.is_on(step) and self._view.source is StateSource.LIVE,
@@ -432,7 +442,7 @@ class Running:
             if term.directive.witness is not None or term.directive.check:
                 self._cover.proved((term.directive.term, term.directive.serial + 1))
             term.pace.learn(
-                tally.busy_s,
+                {} if self._counts else tally.busy_s,
                 now - self._opened_at,
                 _exchange_s(tally),
                 now,

@@ -67,10 +67,9 @@ def should_move(history: History, view: View) -> bool:
 
 def is_at_risk(history: History, view: View) -> bool:
     """Whether this view has just left pieces with one holder, which only a checkpoint can back."""
-    old = history.recent_views[-2].shards if len(history.recent_views) > 1 else None
-    if view.shards is None or old is None or view.shards.placement.copies == 1:
+    if view.shards is None or view.shards.placement.copies == 1 or len(history.recent_views) < 2:
         return False
-    return len(view.shards.placement.seats) == 1 < len(old.placement.seats)
+    return len(view.shards.placement.seats) == 1 < len(possible_holders(history.recent_views[-2]))
 
 
 def weakest_copies(history: History, heartbeats: Iterable[Heartbeat]) -> int | None:

@@ -122,6 +122,7 @@ class Directives:
         if me.id in view.behind:
             # Only at step 0 can a state be other than the job's, however many views it has missed.
             continuous = (continuous or context.step > 0) and context.step <= step
+            continuous &= view.shards is None  # Nobody keeps new weights for a follower.
             continuous &= any(worker.can_donate for worker in context.local_workers.all)
             step = context.step if continuous else step
         context.view, context.policy = view, view.policy or context.policy

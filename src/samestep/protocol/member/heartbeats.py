@@ -99,9 +99,9 @@ class Heartbeats:
         view, me, workers = self._context.view, self._context.me, self._context.local_workers.all
         following = self._context.directive.following
         needed = view.machines + view.donors * (self._context.step <= view.start) if view else ()
+        needed = tuple(each for each in needed if each.id not in following)
         if view and (moves := self._context.moves):  # A source may leave once it has given all.
             needed += (*moves.asked.values(), *{me}.intersection(view.piece_sources))
-        needed = tuple(each for each in needed if each.id not in following)
         if machine in needed and me in needed:  # A link that is left from an old view may fail.
             self._unreachable.add(machine.id)
             # Finished workers need no peer any more, and their peers may well have exited.

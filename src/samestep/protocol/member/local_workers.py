@@ -185,7 +185,10 @@ class LocalWorkers:
         story = f"rank {worker.rank} {how} {where}"
         words = worker.last_words or Crashing("")
         run = worker.run or worker.late_run
-        if worker.last_words and run and run.follows and not (worker.in_pass or worker.in_callback):
+        # A machine that enters a sharded job has no part either. See `leader.entering`.
+        enters = run and run.assignment.shared == () and worker.untested and not self.needs_parts
+        is_idle = run and (run.follows or enters) and not (worker.in_pass or worker.in_callback)
+        if worker.last_words and is_idle:
             # An older worker may have failed on the slots that it had before, so it shows nothing.
             self.needs_parts |= not worker.trusted
             self.replace(worker)

@@ -84,7 +84,7 @@ class Plans:
         spans = [spec.leaves_of(layout.slots_by_place[place]) for place in places]
         if spec.piece is not None:
             placement = self._placement()
-            assert placement is not None and not layout.following
+            assert placement is not None
             if spec.piece != EVERY_PIECE:
                 return self._plan_for_piece(spec, spans, holders_of(placement, spec.piece))
             leaves = {place: ((seat, seat + 1),) for seat, place in enumerate(placement.seats)}

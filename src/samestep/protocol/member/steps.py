@@ -10,7 +10,7 @@ from samestep.core.messages.agents import Action, Findings
 from samestep.core.messages.workers import Committed
 from samestep.core.reduce.spec import Name
 from samestep.protocol.halt import MustHalt
-from samestep.protocol.layout import MachineLayout
+from samestep.protocol.layout import MachineLayout, contributors
 from samestep.protocol.member.assignments import WouldRepeat
 from samestep.protocol.member.attempt import Attempt
 from samestep.protocol.member.backlog import Backlog
@@ -56,7 +56,8 @@ class Steps:
         self._begin_step(step)
         self._context.swarm.begin_view(view.number)
         try:
-            self._context.pieces.begin_view(view, self._context.place)
+            machines, me = contributors(view, view.behind), self._context.me
+            self._context.pieces.begin_view(view, machines.index(me) if me in machines else None)
         except MustHalt as halt:
             self._heartbeats.failure = halt.exit_order
         self.supplier.begin_view()
@@ -160,6 +161,11 @@ class Steps:
     def _follow(self, view: View) -> None:
         context, follower = self._context, self.follower
         follower.require_loop()
+        if view.shards:  # It takes no state in this view, but it may have pieces to hand over.
+            if context.step != context.directive.step:
+                self._begin_step(context.directive.step)
+            self.advance_pieces()
+            return
         self._heartbeats.followed = True
         if context.local_workers.have_state:
             self._transfer(view).advance(admit=context.directive.admit)

@@ -20,7 +20,7 @@ from samestep.protocol.member.worker import Owed, Worker
 def excuse(context: Context) -> bool:
     """Says which workers the step goes on without. Returns False if none may follow alone."""
     workers, directive, view = context.local_workers.all, context.directive, context.view
-    is_only = view is not None and len(view.machines) == 1
+    is_only = view is not None and len(view.machines) == 1 and view.shards is None
     if not (is_only and directive.covers and any(worker.trusted for worker in workers)):
         return False
     for worker in workers:

@@ -165,8 +165,10 @@ class ShardedStep:
         pieces, digests = self._pieces, dict[int, int]()
         if pieces.specs is None:
             return None
-        for piece, owner in pieces.owners.items() if pieces.is_complete else ():
-            digests[owner] = digest_of((digests.get(owner), pieces.held[piece].block))
+        copysets = pieces.placement.owners if pieces.placement else ()
+        for piece in pieces.owners if pieces.is_complete else ():
+            copyset = copysets[piece]
+            digests[copyset] = digest_of((digests.get(copyset), pieces.held[piece].block))
         updates = self._updated is not None if self._local_workers.voters else None
         return HeldPieces(pieces.specs.sharding, digests, updates)
 
