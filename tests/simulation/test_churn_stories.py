@@ -63,8 +63,10 @@ def test_no_step_waits_for_a_new_worker_or_is_retried_for_it(comes):
     if comes != "one of two workers":
         assert first_run().assignment.shared == () and not context.pieces.owners
     entered_at = history.cursor
-    assert job.world.run(20, lambda: history.cursor == entered_at + 2 and first_run())
-    assert first_run().slots and context.pieces.owners
+    assert job.world.run(20, lambda: context.step == entered_at + 1 and first_run())
+    assert first_run().slots
+    assert job.world.run(20, lambda: context.step == entered_at + 2 and first_run())
+    assert context.pieces.owners
     fault, *rest = later_views(job)
     assert fault.source is StateSource.LIVE and all(each.planned for each in rest)
 
@@ -100,7 +102,7 @@ def test_one_worker_left_on_each_machine_is_no_lone_survivor(balance, period):
     assert all(x.source is StateSource.LIVE and not x.ahead for x in later_views(job))
 
 
-@pytest.mark.parametrize("moment", ["PieceDone", "NewWeights", "BlockPart", "GiveShare"])
+@pytest.mark.parametrize("moment", ["PieceDone", "NewWeights", "BlockList", "GiveShare"])
 def test_all_holders_may_go_in_an_update_a_move_or_a_save(moment):
     job = begin([1] * 4, at=12)
     history, job.may_replay = job.referee.history, True
@@ -115,9 +117,9 @@ def test_all_holders_may_go_in_an_update_a_move_or_a_save(moment):
                 agent.die()
 
     at_next(job, moment, lose_a_piece)
-    if moment == "BlockPart":
-        job.agents()[0].die()
-    (replay,) = (each for each in later_views(job) if each.source is not StateSource.LIVE)
+    if moment == "BlockList":
+        max(job.agents(), key=lambda each: len(each.member.context.pieces.owners)).die()
+    replay, *_ = [each for each in later_views(job) if each.source is not StateSource.LIVE]
     assert "no copy left" in replay.reason and replay.source is StateSource.CHECKPOINT
 
 

@@ -3,7 +3,8 @@
     The machine's workers       It is                         It has
     have yet to call `join`     `behind`, for a whole view    no slot, piece or vote
     wait in `join`              needy, in the next view       a vote
-    have had a step committed   like any other, in the next   slots and pieces too
+    have had a step committed   like any other                slots too
+    have had two                seated, in a further view     pieces too
 
 So it fetches the state and proves itself while the others compute one step, whose new weights it
 gets as they do. Nobody keeps a result for it. A machine that still has some workers stays in, with

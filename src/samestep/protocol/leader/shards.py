@@ -60,6 +60,8 @@ def should_move(history: History, view: View) -> bool:
     """Whether a machine that could hold pieces has none, or the program wants other `copies`."""
     if history.sharding is None or history.cursor <= view.ahead:
         return False
+    if view.needy and view.source is StateSource.LIVE and history.cursor < view.start + 2:
+        return False  # A new worker is trusted after two steps. Until then it would be needy again.
     has_changed = view.shards and view.shards.placement.copies != history.sharding.copies
     seats = view.shards.placement.seats if view.shards else possible_holders(view)
     return bool(has_changed) or len(seats) + len(view.behind) < len(view.machines)
