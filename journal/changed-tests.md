@@ -68,3 +68,14 @@ It covered the changes after 995ef822, and those of the first reader. Three are 
 The short soak failed once with equal bits and a sound ledger. An agent starts 24 data threads, once, at its first large sum, and the soak's vector is large only on
 two machines. Its ledger shows that size first in view 96 of 139, so the rise from 10 threads to 34 fell between the two quarters that are compared.
 Seven of them also began one by one, as more connections were made, and now begin together. The soak visits that size before its first fault. Its slack, faults and seed are as before.
+
+## Whole totals in place of a sample
+
+See `named-evaluations.md`.
+
+| Test | Change |
+| --- | --- |
+| `test_a_named_function_that_logs_its_rank_is_computed_once_on_each_rank`, and two in `test_stored_evaluations.py` | They counted one repeated part for each rank, and now count exactly one whole pass |
+| `test_two_functions_that_differ_only_in_later_parts_are_stopped` | It was an expected failure that wanted each rank's own sums. It wants the refusal, as for functions that differ in every part |
+| `test_evaluation_scheduler.py` | Its workers give no sample. The ranks that must be refused differ in one task only. Three tests that forbid any computing after a new leader now use functions that read the same, since a match that was not yet stored costs a pass where it cost a sample. Unlike functions must still get the stored sums |
+| `activation_hooks` in `test_programs.py` | `batches` is named too, and what it prints after a resume is now compared |
