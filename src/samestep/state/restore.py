@@ -14,6 +14,7 @@ from samestep.state.attributes import give
 from samestep.state.bulk import copy_changed, scan_all
 from samestep.state.holders import Spot, spots
 from samestep.state.identities import fits, refill
+from samestep.state.jax import values as jax
 from samestep.state.subclasses import is_wrapper, text_of, unwrap
 from samestep.state.tensors import (
     imported_torch,
@@ -30,6 +31,7 @@ from samestep.state.tree import (
     Flattener,
     Node,
     array_of,
+    child_name,
     is_stateful,
     unique_name,
 )
@@ -41,7 +43,8 @@ class Restorer(Builder):
     `targets` already hold the saved values. `sources` are the arrays that the state has now, and
     `firsts` those that it began with. `first_places` maps each later place of a container or a
     generator to its first. `claims` has the one to fill at a first place, and `reserved` the ids of
-    all that may be filled only so. `attributes` are those of the dict at each place.
+    all that may be filled only so. `attributes` are those of the dict at each place, and `forms`
+    those of JAX's nodes.
     """
 
     def __init__(
@@ -56,9 +59,10 @@ class Restorer(Builder):
         reserved: set[int],
         settings: dict[str, Any],
         attributes: dict[str, dict[str, Any]],
+        forms: dict[str, Any],
     ) -> None:
         super().__init__(arrays)
-        self.settings = settings
+        self.settings, self._forms = settings, forms
         self._targets, self._sources, self._attributes = targets, sources, attributes
         self._first_places, self._claims, self._reserved = first_places, claims, reserved
         self._by_place: dict[tuple[MemoryPlace, bool], Any] = {}
@@ -106,6 +110,35 @@ class Restorer(Builder):
         if not target.size or (place, tensor) not in self._by_place:
             self._by_place[place, tensor] = _wrap(target, old, tensor)
         return self._by_place[place, tensor]
+
+    def build_jax_array(self, elements: NDArray[Any], detail: str | bool, current: Any) -> Any:
+        if jax.is_array(current):
+            ours, our_detail = jax.elements_of(current, "")
+            is_alike = (ours.shape, ours.dtype, our_detail) == (elements.shape, elements.dtype, detail)
+            if is_alike and scan_all([ours]) == scan_all([elements]):
+                return current  # The program may hold it too, so a copy would double its memory.
+        return super().build_jax_array(elements, detail, current)
+
+    def build_jax_node(self, place: str, items: list[Node], current: Any, name: str) -> Any:
+        if (form := self._forms.get(place)) is None or form.num_leaves != len(items):
+            raise UsageError(
+                f"state {name!r} was saved as a JAX tree that this program's state lacks; set it "
+                "up as the job's first program did"
+            )
+        had, old = jax.opened(current) if jax.is_node(current) else (None, [])
+        own = dict(old)
+        built = [self.build(item, own.get(key), child_name(name, key)) for key, item in items]
+        is_same = had == form and all(x is y for x, (_, y) in zip(built, old, strict=True))
+        return current if is_same else form.unflatten(built)
+
+    def build_nnx(self, node: Node, current: Any, name: str) -> Any:
+        if (nnx := jax.nnx_of(current)) is None:
+            raise UsageError(
+                f"state {name!r} was saved from an object of flax.nnx, and this rank has no such "
+                "object to load it into; put the object in the state before calling join"
+            )
+        nnx.update(current, self.build(node, nnx.state(current), name))
+        return current
 
     def build_wrapper(self, node: Node, current: Any, name: str) -> Any:
         if not is_wrapper(built := super().build_wrapper(node, current, name)):

@@ -13,7 +13,7 @@ from collections.abc import Container, Iterable
 from functools import cache, partial
 from itertools import islice
 from types import BuiltinFunctionType, FunctionType, MethodType
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -22,6 +22,7 @@ from samestep.core.errors import UsageError
 from samestep.core.reduce.arithmetic import NANS_SCANNED
 from samestep.device.arrays import copy_of, on_device
 from samestep.state import generators, safetensors_file
+from samestep.state.jax import values as jax
 from samestep.state.subclasses import is_wrapper, text_of, unwrap, wrapper_class
 from samestep.state.tensors import (
     imported_torch,
@@ -122,6 +123,12 @@ def raw_bytes(array: NDArray[Any]) -> NDArray[np.uint8]:
     return raw
 
 
+class JaxNode(NamedTuple):
+    value: Any
+    form: Any
+    children: list[Any]  # Empty if it cannot change in place, or if a restore fills it in place.
+
+
 class Flattener:
     """Turns values into nodes, and collects views of their arrays under readable names."""
 
@@ -141,9 +148,11 @@ class Flattener:
         self.odd_floats: dict[str, NDArray[Any]] = {}
         # The settings of tensor subclasses that are no plain values, each with its text.
         self.settings: dict[str, tuple[str, Any]] = {}
+        self.jax_arrays: dict[str, Any] = {}  # They cannot be written, so a restore makes them.
+        self.jax_nodes: dict[str, JaxNode] = {}
         self._depth = 0
         self._objects: list[str] = []
-        self._in_generator = self._in_context = False
+        self._in_generator = self._in_context = self._in_nnx = False
 
     def flatten(self, value: Any, name: str) -> Node:
         kind = type(value)
@@ -165,6 +174,11 @@ class Flattener:
             array = array_of(np.asarray(value), name)
             self.has_plain_nan |= _is_float(array.dtype) and bool(np.isnan(value))
             return ["scalar", _dtype_name(array.dtype), raw_bytes(array).tobytes().hex()]
+        if jax.is_array(value):
+            elements, detail = jax.elements_of(value, name)
+            node = ["jax", *self._store(elements, name), detail]
+            self.jax_arrays[node[1]] = value
+            return node
         if kind is complex:
             self.has_plain_nan |= cmath.isnan(value)
             return ["complex", struct.pack("<dd", value.real, value.imag).hex()]
@@ -226,6 +240,20 @@ class Flattener:
         self._in_context = False
         return ["wrapper", class_name(type(value)), inner, settings]
 
+    def _flatten_jax_node(self, value: Any, name: str) -> Node:
+        place = unique_name(name, self.jax_nodes)
+        if nnx := jax.nnx_of(value):
+            self.jax_nodes[place] = JaxNode(value, (place, id(value), nnx.graphdef(value)), [])
+            self._in_nnx = True
+            inner = self.flatten(nnx.state(value), name)
+            self._in_nnx = False
+            return ["nnx", inner]
+        form, children = jax.opened(value)
+        watched = [] if self._in_nnx or isinstance(value, tuple) else [child for _, child in children]
+        self.jax_nodes[place] = JaxNode(value, form, watched)
+        items = [[key, self.flatten(child, child_name(name, key))] for key, child in children]
+        return ["jax node", place, items]
+
     def _flatten_container(self, value: Any, name: str) -> Node:
         kind = type(value)
         is_words = self._in_generator and kind is tuple and {*map(type, value)} == {int}
@@ -250,6 +278,8 @@ class Flattener:
         if self._in_context:
             self.settings[unique_name(name, self.settings)] = text_of(value), value
             return ["setting", text_of(value)]
+        if kind not in CONTAINERS and jax.is_node(value):
+            return self._flatten_jax_node(value, name)
         raise UsageError(
             f"state {name!r} is a {class_name(kind)}, which cannot be saved; "
             "use arrays, tensors, plain values, or an object with state_dict and load_state_dict"
@@ -285,6 +315,12 @@ class Builder:
         match node:
             case ["array" | "tensor" as tag, stored, dtype, shape]:
                 return self.build_array(stored, self.view(stored, dtype, shape), tag == "tensor")
+            case ["jax", stored, dtype, shape, detail]:
+                return self.build_jax_array(self.view(stored, dtype, shape), detail, current)
+            case ["jax node", place, items]:
+                return self.build_jax_node(place, items, current, name)
+            case ["nnx", inner]:
+                return self.build_nnx(inner, current, name)
             case ["sparse", stored, shape, coalesced]:
                 return _sparse([self.view(*each) for each in stored], shape, coalesced, current)
             case ["generator", kind, inner]:
@@ -336,6 +372,16 @@ class Builder:
 
     def build_array(self, stored: str, source: NDArray[Any], tensor: bool) -> Any:
         return tensor_copy(source) if tensor and imported_torch() else source.copy()
+
+    def build_jax_array(self, elements: NDArray[Any], detail: str | bool, current: Any) -> Any:
+        return jax.array_from(elements, detail)
+
+    def build_jax_node(self, place: str, items: list[Node], current: Any, name: str) -> Any:
+        """Only the program has the node's form, so it is a dict of its children."""
+        return {key: self.build(item, None, child_name(name, key)) for key, item in items}
+
+    def build_nnx(self, node: Node, current: Any, name: str) -> Any:
+        return self.build(node, None, name)
 
     def build_wrapper(self, node: Node, current: Any, name: str) -> Any:
         """It is a dict of the inner tensors and the context, if the class cannot be made here."""

@@ -72,6 +72,7 @@ class Saved(Flattener):
     def by_name(self) -> dict[str, Any]:
         """The program's own values in the state. An object and its `state_dict` share a name."""
         tables = {"array": self.sources, "container": self.mutable, "object": self.code}
+        tables["jax"] = self.jax_arrays | {name: x.value for name, x in self.jax_nodes.items()}
         modules = {name: x for name, x in self.code.items() if is_module(x)}
         tables["member"] = {
             f"{name}.{label}": x

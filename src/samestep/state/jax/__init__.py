@@ -1,0 +1,1 @@
+"""JAX's arrays and trees. JAX is used only if the program has imported it."""

@@ -1,0 +1,57 @@
+"""The forms of the JAX nodes that the state had at `join`.
+
+A form may hold functions, so no snapshot has one. A node is restored in a form that the program
+itself has made, and the record names that one for each node that lies elsewhere than it began.
+"""
+
+from collections.abc import Mapping
+from typing import Any
+
+from samestep.core.errors import UsageError
+from samestep.state.tree import Flattener, class_name
+from samestep.state.weak import reference
+
+
+class Forms:
+    def __init__(self, flat: Flattener) -> None:
+        self.first = {place: node.form for place, node in flat.jax_nodes.items()}
+        self.mappings = {
+            class_name(type(x.value)): type(x.value)
+            for x in flat.jax_nodes.values()
+            if isinstance(x.value, Mapping)
+        }
+        self._began = {
+            place: (reference(node.value), [*map(reference, node.children)])
+            for place, node in flat.jax_nodes.items()
+            if node.children
+        }
+
+    def place_of(self, form: Any) -> str | None:
+        return next((place for place, first in self.first.items() if first == form), None)
+
+    def describe(self, flat: Flattener) -> dict[str, str]:
+        """Raises `UsageError` for a node that a restore could not make."""
+        moved = {}
+        for place, node in flat.jax_nodes.items():
+            kind = type(node.value).__name__
+            if place in self._began:
+                value, children = self._began[place]
+                is_same = [*map(id, node.children)] == [id(each()) for each in children]
+                if value() is node.value and not is_same:
+                    raise UsageError(
+                        f"state {place!r} is a {kind} that was changed in place, and a restore "
+                        "would make a new one; put a new one in the state at each update"
+                    )
+            if self.first.get(place) != node.form:
+                if (first := self.place_of(node.form)) is None:
+                    raise UsageError(
+                        f"state {place!r} became a {kind} whose static fields, such as functions, "
+                        "no value of the state had at join, so it cannot be restored; keep what "
+                        "changes in arrays, as optax.inject_hyperparams does"
+                    )
+                moved[place] = first
+        return moved
+
+    def at(self, moved: dict[str, str]) -> dict[str, Any]:
+        """The form for each place of a snapshot."""
+        return self.first | {x: self.first[was] for x, was in moved.items() if was in self.first}

@@ -1,0 +1,85 @@
+"""A JAX tree that a step function returns, as keyed leaves and an outline, and back.
+
+A rank that computed no slot needs the tree too, so the outline is JSON. It names each node's form by
+the place where the state had it, since every rank has that.
+"""
+
+import sys
+from collections.abc import Callable, Mapping
+from typing import Any
+
+import numpy as np
+
+from samestep.core.errors import UsageError
+from samestep.state.jax import values as jax
+from samestep.state.jax.forms import Forms
+from samestep.state.tree import class_name
+
+Outline = Any
+
+
+def is_tree(value: object) -> bool:
+    module = sys.modules.get("jax")
+    if module is None or not jax.is_node(value):
+        return False
+    return any(map(jax.is_array, module.tree.leaves(value)))
+
+
+def taken_apart(value: Any, key: str, forms: Forms, leaves: dict[str, Any]) -> Outline:
+    """Adds its leaves to `leaves`. A leaf's outline is its key."""
+    kind = type(value)
+    if value is None:
+        return None
+    if not jax.is_node(value):
+        if key in leaves:
+            raise UsageError(f"two values that the function returned both have the key {key!r}")
+        leaves[key] = value
+        return key
+    if kind is dict or class_name(kind) in forms.mappings:
+        # A gradient's mapping may have only some of the keys of the state's.
+        tag, children = class_name(kind), _sorted_items(value, key)
+    else:
+        form, children = jax.opened(value)
+        if kind in (list, tuple):
+            tag = kind.__name__
+        elif (place := forms.place_of(form)) is not None:
+            tag = f"@{place}"
+        else:
+            raise UsageError(
+                f"key {key!r} is a {kind.__name__}, and the state had none like it at join; "
+                "return dicts, lists and tuples, or trees like those in the state"
+            )
+    return [tag, [[x, taken_apart(each, f"{key}/{x}", forms, leaves)] for x, each in children]]
+
+
+def put_together(outline: Outline, forms: Forms, leaf: Callable[[str], Any]) -> Any:
+    if not isinstance(outline, list):
+        return None if outline is None else _as_jax(leaf(outline))
+    tag, items = outline
+    built = {key: put_together(each, forms, leaf) for key, each in items}
+    if tag.startswith("@"):
+        return forms.first[tag[1:]].unflatten(built.values())
+    if tag in ("list", "tuple"):
+        return (list if tag == "list" else tuple)(built.values())
+    return forms.mappings.get(tag, dict)(built)
+
+
+def keys_in(outline: Outline) -> list[str]:
+    if isinstance(outline, list):
+        return [key for _, each in outline[1] for key in keys_in(each)]
+    return [] if outline is None else [outline]
+
+
+def _sorted_items(mapping: Mapping[Any, Any], key: str) -> list[tuple[Any, Any]]:
+    if not all(type(each) in (str, int) for each in mapping):
+        raise UsageError(f"key {key!r} has a dict whose keys are not all strings or integers")
+    return [(each, mapping[each]) for each in sorted(mapping)]
+
+
+def _as_jax(result: Any) -> Any:
+    """A sum of 64 bits stays NumPy's, unless JAX is set to keep so many."""
+    module = sys.modules["jax"]
+    is_kept = isinstance(result, np.ndarray | np.generic) and (
+        module.dtypes.canonicalize_dtype(result.dtype) == result.dtype
+    )
+    return module.numpy.asarray(result) if is_kept else result
