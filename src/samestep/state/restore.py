@@ -125,7 +125,7 @@ class Restorer(Builder):
                 f"state {name!r} was saved as a JAX tree that this program's state lacks; set it "
                 "up as the job's first program did"
             )
-        had, old = jax.opened(current) if jax.is_node(current) else (None, [])
+        had, old = jax.opened(current) if jax.is_node(current) else ((), [])
         own = dict(old)
         built = [self.build(item, own.get(key), child_name(name, key)) for key, item in items]
         is_same = had == form and all(x is y for x, (_, y) in zip(built, old, strict=True))

@@ -32,6 +32,7 @@ from samestep.state.contents import Content, parts
 from samestep.state.departed import Departed
 from samestep.state.digest import layout_digests
 from samestep.state.identities import Identities
+from samestep.state.jax.forms import Forms
 from samestep.state.mapped_files import MappedFiles
 from samestep.state.objects import OF_THE_RANK, Objects
 from samestep.state.outside.guard import Guard
@@ -84,6 +85,7 @@ class State:
         self._attributes, self._settings = Attributes(flat), dict(flat.settings.values())
         self.memory, self._flags = Aliasing(flat, found), _gradient_flags(flat)
         self._layout, self.modes = Structure(found, flat.code), Modes(found)
+        self.forms = Forms(flat)
         self._guard: Guard | None = None
         self._files: MappedFiles | None = None
         self._check_s, self._pass_ended_at = 0.0, time.monotonic()
@@ -91,7 +93,8 @@ class State:
         self._members = objects + self.modes.layers
         self._doubts, self._past = twins.Doubts({}, flat), _NO_PAST
         self._kind = FirstFile.CURRENT  # The form that a snapshot is to have.
-        self._firsts = [reference(x) for x in (*flat.sources.values(), *flat.code.values())]
+        own = flat.sources | flat.jax_arrays, flat.code, {x: y.value for x, y in flat.jax_nodes.items()}
+        self._firsts = [reference(x) for each in own for x in each.values()]
         self.links = ""  # Those that came with the restored snapshot. See `outside.links`.
 
     def first_values(self) -> list[Any]:
@@ -277,6 +280,7 @@ class State:
             settings=self._settings,
             reserved=set(map(id, self._identities.first.values())),
             attributes=self._attributes.wanted(record.get("attributes", {})),
+            forms=self.forms.at(record.get("forms", {})),
         )
         del flat  # A bytearray cannot be refilled while it has a view.
         with ExitStack() as stack:
@@ -319,6 +323,7 @@ class State:
             "layout": self._layout.describe(found, flat.code),
             "modes": self.modes.saved(),
             "attributes": self._attributes.describe(flat),
+            "forms": self.forms.describe(flat),
         }
 
     def _check_surroundings(self, flat: Flattener) -> None:
@@ -354,7 +359,7 @@ def arrays_under(buffer: Any, keys: Sequence[Any] | None) -> Arrays:
     while todo:
         match todo.pop():
             case ["array" | "tensor", str(name), str(), list()] | [
-                "bytes" | "bytearray",
+                "bytes" | "bytearray" | "jax",
                 str(name),
                 *_,
             ] if name in found.arrays:

@@ -42,7 +42,7 @@ class Forms:
                         f"state {place!r} is a {kind} that was changed in place, and a restore "
                         "would make a new one; put a new one in the state at each update"
                     )
-            if self.first.get(place) != node.form:
+            if place not in self.first or self.first[place] != node.form:
                 if (first := self.place_of(node.form)) is None:
                     raise UsageError(
                         f"state {place!r} became a {kind} whose static fields, such as functions, "

@@ -1,0 +1,178 @@
+"""JAX's arrays and trees in the state, and as a step function's results."""
+
+import json
+from typing import NamedTuple
+
+import numpy as np
+import pytest
+
+from samestep.core.errors import UsageError
+from samestep.state.digest import survey
+from samestep.state.jax import outlines
+from samestep.state.state import State, decode
+
+jax = pytest.importorskip("jax")
+optax = pytest.importorskip("optax")
+nnx = pytest.importorskip("flax.nnx")
+TrainState = pytest.importorskip("flax.training.train_state").TrainState
+FrozenDict = pytest.importorskip("flax.core").FrozenDict
+jnp = jax.numpy
+
+
+class Pair(NamedTuple):
+    left: object
+    right: object
+
+
+@jax.tree_util.register_pytree_node_class
+class Box:
+    def __init__(self, value, label="box"):
+        self.value, self.label = value, label
+
+    def tree_flatten(self):
+        return (self.value,), self.label
+
+    @classmethod
+    def tree_unflatten(cls, label, children):
+        return cls(*children, label)
+
+
+def snapshot(state):
+    return state.snapshot(lambda size: np.empty(size, np.uint8))
+
+
+def described(tree):
+    """All that a jitted function could tell apart, but for static fields."""
+    leaves = jax.tree.leaves_with_path(tree)
+    bits = jax.random.key_data
+    return [
+        (path, type(x), repr(jax.typeof(x)), np.asarray(bits(x) if "key<" in repr(x) else x).tobytes())
+        for path, x in leaves
+    ]
+
+
+def train_state():
+    params = {"z": jnp.ones((2, 3), jnp.bfloat16), "a": FrozenDict(b=jnp.ones(3))}
+    tx = optax.MultiSteps(optax.inject_hyperparams(optax.adamw)(0.1), 2).gradient_transformation()
+    return TrainState.create(apply_fn=lambda x: x, params=params, tx=tx)
+
+
+KINDS = {
+    "array": (lambda: jnp.zeros(3), lambda x: x + 1),
+    "grown": (lambda: jnp.zeros(0), lambda x: jnp.append(x, 2.0)),
+    "weak": (lambda: 0, jax.jit(lambda x: x + 1)),
+    "weak array": (lambda: jnp.full(3, 0.0), lambda x: -x - 0.1),
+    "key": (lambda: jax.random.key(0), lambda x: jax.random.split(x)[0]),
+    "other key": (lambda: jax.random.key(0, impl="rbg"), lambda x: jax.random.split(x)[0]),
+    "pair": (lambda: Pair(jnp.zeros(2), None), lambda x: Pair([x.left], 3)),
+    "class": (lambda: Box(jnp.zeros(2)), lambda x: Box(x.value + 1)),
+    "moved": (lambda: [Box(1, "a"), Box(2, "b"), None], lambda x: [x[2], x[0], x[1]]),
+    "adam": (
+        lambda: optax.adam(0.1).init(jnp.ones(2)),
+        lambda x: optax.adam(0.1).update(jnp.ones(2), x)[1],
+    ),
+    "train state": (
+        lambda: TrainState.create(apply_fn=id, params={"w": jnp.ones(2)}, tx=optax.adamw(0.1)),
+        jax.jit(lambda x: x.apply_gradients(grads=x.params)),
+    ),
+    "mixed train state": (train_state, lambda x: x.apply_gradients(grads=x.params)),
+}
+
+
+@pytest.mark.parametrize("steps", [0, 2])
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_restored_value_is_the_saved_one_and_goes_on_alike(kind, steps):
+    make, update = KINDS[kind]
+    donor, new = State({"x": make()}), State({"x": make()})
+    for step in range(steps):
+        donor.values["x"] = update(donor.values["x"])
+        donor.end_pass(step + 1)
+    new.restore(saved := snapshot(donor))
+    assert snapshot(new).tobytes() == saved.tobytes()
+    assert described(update(new.values["x"])) == described(update(donor.values["x"]))
+    if kind == "moved":
+        labels = [[x and x.label for x in each.values["x"]] for each in (donor, new)]
+        assert labels[0] == labels[1]
+
+
+def test_a_restore_keeps_what_is_equal_already():
+    frozen = Box({"w": jnp.ones(3)})
+    (new := State({"frozen": frozen})).restore(snapshot(State({"frozen": Box({"w": jnp.ones(3)})})))
+    assert new.values["frozen"] is frozen
+
+
+def nnx_state():
+    rngs = nnx.Rngs(0)
+    model = nnx.Sequential(nnx.Linear(2, 2, rngs=rngs), nnx.Dropout(0.5, rngs=rngs))
+    return {"model": model, "optimizer": nnx.Optimizer(model, optax.adam(0.1), wrt=nnx.Param)}
+
+
+def nnx_step(model, optimizer):
+    optimizer.update(model, nnx.grad(lambda model: model(jnp.ones(2)).sum())(model))
+
+
+def test_objects_of_nnx_are_restored_in_place():
+    donor, new = State(nnx_state()), State(nnx_state())
+    own = dict(new.values)
+    nnx_step(**donor.values)
+    new.restore(snapshot(donor))
+    nnx_step(**donor.values)
+    nnx_step(**own)
+    assert described([*map(nnx.state, own.values())]) == described(
+        [*map(nnx.state, donor.values.values())]
+    )
+
+
+def in_place(values):
+    values["box"].value += 1
+
+
+def donate(values):
+    values["box"].value.delete()
+
+
+@pytest.mark.parametrize(
+    ("change", "words"),
+    [
+        (lambda x: x.update(train=x["train"].replace(tx=optax.sgd(0.2))), "whose static fields"),
+        (lambda x: x.update(box=Box(1, "other")), "'box' became a Box"),
+        (lambda x: x.update(new=Pair(1, 2)), "'new' became a Pair"),
+        (lambda x: x["model"].eval(), "'model' became a Sequential"),
+        (lambda x: x.update(model=nnx.clone(x["model"])), "'model' became a Sequential"),
+        (in_place, "'box' is a Box that was changed in place"),
+        (donate, "was donated"),
+    ],
+)
+def test_what_a_restore_could_not_make_is_refused_by_name(change, words):
+    train = TrainState.create(apply_fn=id, params={}, tx=optax.sgd(0.1))
+    state = State({"train": train, "box": Box(jnp.zeros(2))} | nnx_state())
+    change(state.values)
+    with pytest.raises(UsageError, match=words):
+        snapshot(state)
+
+
+def test_a_saved_tree_reads_as_dicts_and_a_nan_is_named():
+    values = {"train": train_state(), "x": Pair(jnp.array([1, jnp.nan]), 2)}
+    read = decode(snapshot(State(values)), ["train"])["train"]
+    assert described(read["params"]["z"]) == described(values["train"].params["z"])
+    assert survey(values).nans == ("x.left",)
+
+
+def test_a_rank_with_only_the_outline_builds_the_returned_tree():
+    values = nnx_state() | {"train": train_state(), "box": Box(1)}
+    gradients = nnx.grad(lambda model: model(jnp.ones(2)).sum())(values["model"])
+    tree = [gradients, values["train"].params, (Box(jnp.ones(2)), None, {3: jnp.ones(1)})]
+    leaves = {}
+    outline = outlines.taken_apart(tree, "g", State(values).forms, leaves)
+    assert outlines.keys_in(outline) == list(leaves)
+    other = State(nnx_state() | {"train": train_state(), "box": Box(1)})
+    built = outlines.put_together(
+        json.loads(json.dumps(outline)), other.forms, lambda key: np.asarray(leaves[key])
+    )
+    assert jax.tree.structure(built) == jax.tree.structure(tree)
+    assert described(built) == described(tree)
+
+
+def test_a_returned_node_that_no_other_rank_could_make_is_refused():
+    with pytest.raises(UsageError, match="'g/0' is a Pair, and the state had none like it"):
+        outlines.taken_apart([Pair(jnp.ones(1), 2)], "g", State({}).forms, {})
