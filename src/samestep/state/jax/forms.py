@@ -4,22 +4,16 @@ A form may hold functions, so no snapshot has one. A node is restored in a form 
 itself has made, and the record names that one for each node that lies elsewhere than it began.
 """
 
-from collections.abc import Mapping
 from typing import Any
 
 from samestep.core.errors import UsageError
-from samestep.state.tree import Flattener, class_name
+from samestep.state.tree import Flattener
 from samestep.state.weak import reference
 
 
 class Forms:
     def __init__(self, flat: Flattener) -> None:
         self.first = {place: node.form for place, node in flat.jax_nodes.items()}
-        self.mappings = {
-            class_name(type(x.value)): type(x.value)
-            for x in flat.jax_nodes.values()
-            if isinstance(x.value, Mapping)
-        }
         self._began = {
             place: (reference(node.value), [*map(reference, node.children)])
             for place, node in flat.jax_nodes.items()

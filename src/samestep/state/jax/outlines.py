@@ -5,7 +5,7 @@ the place where the state had it, since every rank has that.
 """
 
 import sys
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -16,6 +16,8 @@ from samestep.state.jax.forms import Forms
 from samestep.state.tree import class_name
 
 Outline = Any
+# A gradient's mapping may have only some keys of the state's, so these are made from a dict.
+_MAPPINGS = "builtins.dict", "flax.core.frozen_dict.FrozenDict", "flax.nnx.statelib.State"
 
 
 def is_tree(value: object) -> bool:
@@ -35,20 +37,19 @@ def taken_apart(value: Any, key: str, forms: Forms, leaves: dict[str, Any]) -> O
             raise UsageError(f"two values that the function returned both have the key {key!r}")
         leaves[key] = value
         return key
-    if kind is dict or class_name(kind) in forms.mappings:
-        # A gradient's mapping may have only some of the keys of the state's.
-        tag, children = class_name(kind), _sorted_items(value, key)
-    else:
-        form, children = jax.opened(value)
-        if kind in (list, tuple):
-            tag = kind.__name__
-        elif (place := forms.place_of(form)) is not None:
-            tag = f"@{place}"
-        else:
+    form, children = jax.opened(value)
+    if (tag := class_name(kind)) in _MAPPINGS:
+        if not all(type(each) in (str, int) for each in value):
+            raise UsageError(f"key {key!r} has a dict whose keys are not all strings or integers")
+        own = {str(each): each for each in value}
+        children = [(own[label], child) for label, child in children]
+    elif kind not in (list, tuple):
+        if (place := forms.place_of(form)) is None:
             raise UsageError(
                 f"key {key!r} is a {kind.__name__}, and the state had none like it at join; "
                 "return dicts, lists and tuples, or trees like those in the state"
             )
+        tag = f"@{place}"
     return [tag, [[x, taken_apart(each, f"{key}/{x}", forms, leaves)] for x, each in children]]
 
 
@@ -59,21 +60,14 @@ def put_together(outline: Outline, forms: Forms, leaf: Callable[[str], Any]) -> 
     built = {key: put_together(each, forms, leaf) for key, each in items}
     if tag.startswith("@"):
         return forms.first[tag[1:]].unflatten(built.values())
-    if tag in ("list", "tuple"):
-        return (list if tag == "list" else tuple)(built.values())
-    return forms.mappings.get(tag, dict)(built)
+    module, _, name = tag.rpartition(".")
+    return getattr(sys.modules[module], name)(built if tag in _MAPPINGS else built.values())
 
 
 def keys_in(outline: Outline) -> list[str]:
     if isinstance(outline, list):
         return [key for _, each in outline[1] for key in keys_in(each)]
     return [] if outline is None else [outline]
-
-
-def _sorted_items(mapping: Mapping[Any, Any], key: str) -> list[tuple[Any, Any]]:
-    if not all(type(each) in (str, int) for each in mapping):
-        raise UsageError(f"key {key!r} has a dict whose keys are not all strings or integers")
-    return [(each, mapping[each]) for each in sorted(mapping)]
 
 
 def _as_jax(result: Any) -> Any:
