@@ -46,7 +46,12 @@ def described(tree):
     leaves = jax.tree.leaves_with_path(tree)
     bits = jax.random.key_data
     return [
-        (path, type(x), repr(jax.typeof(x)), np.asarray(bits(x) if "key<" in repr(x) else x).tobytes())
+        (
+            path,
+            type(x),
+            repr(jax.typeof(x)),
+            np.asarray(bits(x) if "key<" in repr(x) else x).tobytes(),
+        )
         for path, x in leaves
     ]
 

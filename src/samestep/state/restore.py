@@ -114,7 +114,11 @@ class Restorer(Builder):
     def build_jax_array(self, elements: NDArray[Any], detail: str | bool, current: Any) -> Any:
         if jax.is_array(current):
             ours, our_detail = jax.elements_of(current, "")
-            is_alike = (ours.shape, ours.dtype, our_detail) == (elements.shape, elements.dtype, detail)
+            is_alike = (ours.shape, ours.dtype, our_detail) == (
+                elements.shape,
+                elements.dtype,
+                detail,
+            )
             if is_alike and scan_all([ours]) == scan_all([elements]):
                 return current  # The program may hold it too, so a copy would double its memory.
         return super().build_jax_array(elements, detail, current)

@@ -93,7 +93,11 @@ class State:
         self._members = objects + self.modes.layers
         self._doubts, self._past = twins.Doubts({}, flat), _NO_PAST
         self._kind = FirstFile.CURRENT  # The form that a snapshot is to have.
-        own = flat.sources | flat.jax_arrays, flat.code, {x: y.value for x, y in flat.jax_nodes.items()}
+        own = (
+            flat.sources | flat.jax_arrays,
+            flat.code,
+            {x: y.value for x, y in flat.jax_nodes.items()},
+        )
         self._firsts = [reference(x) for each in own for x in each.values()]
         self.links = ""  # Those that came with the restored snapshot. See `outside.links`.
 

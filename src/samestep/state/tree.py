@@ -249,7 +249,9 @@ class Flattener:
             self._in_nnx = False
             return ["nnx", inner]
         form, children = jax.opened(value)
-        watched = [] if self._in_nnx or isinstance(value, tuple) else [child for _, child in children]
+        watched = (
+            [] if self._in_nnx or isinstance(value, tuple) else [child for _, child in children]
+        )
         self.jax_nodes[place] = JaxNode(value, form, watched)
         items = [[key, self.flatten(child, child_name(name, key))] for key, child in children]
         return ["jax node", place, items]
