@@ -25,7 +25,7 @@ from samestep.worker.delivery import Callback
 from samestep.worker.evaluation import Evaluator, Function
 from samestep.worker.leaving.loop_end import LoopEnd
 from samestep.worker.loop import Loop
-from samestep.worker.map_reduce import map_slots
+from samestep.worker.map_reduce import map_slots, sums_of
 from samestep.worker.one_loop import one_loop
 from samestep.worker.prepare.preparers import PREPARERS, Prepare, Preparers
 from samestep.worker.session import Session, session
@@ -111,7 +111,7 @@ class Job:
     def __init__(self, link: Session, start: Start, corpus: Phases, state: State) -> None:
         if link.state is not None:
             raise UsageError("a program may call `samestep.join` only once")
-        self._session, self._limit = link, start.limit
+        self._session, self._limit, self._forms = link, start.limit, state.forms
         link.state = state
         link.queue(Joined(start))
         admit, snapshot = link.receive()
@@ -198,8 +198,8 @@ class Job:
         """
         self._loop.self_check.expect_loop(function, self.world_size)
         return self._loop.steps(
-            partial(map_slots, function, self._order),
-            lambda keys, run: {key: run.result(("", key)) for key in keys},
+            partial(map_slots, function, self._order, self._forms),
+            partial(sums_of, self._forms),
             self._preparers(prepare, preparers),
         )
 
