@@ -76,5 +76,5 @@ $(INSTALLED): pyproject.toml setup.py $(shell find src -name '*.[ch]') | $(BIN)/
 	touch $@
 
 $(WITH_TORCH): $(INSTALLED)
-	$(call install,.venv,'torch==2.13.0' 'transformers>=4.45' jax flax optax numba)
+	$(call install,.venv,'torch==2.13.0' 'transformers>=4.45' jax numba)
 	touch $@
