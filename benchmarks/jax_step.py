@@ -2,7 +2,7 @@
 
     python benchmarks/jax_step.py --workers 1 --width 1024
 
-Bare JAX computes the whole batch in one process, which sums nothing between processes and saves nothing.
+Bare JAX computes the whole batch in one process, and saves nothing.
 """
 
 import argparse

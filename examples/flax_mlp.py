@@ -3,10 +3,9 @@
 samestep run --workers 4 --dir runs/flax examples/flax_mlp.py
 """
 
-import numpy as np
-
 import flax.linen as nn
 import jax
+import numpy as np
 import optax
 from flax.training.train_state import TrainState
 

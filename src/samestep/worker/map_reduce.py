@@ -15,7 +15,6 @@ from samestep.state.jax.forms import Forms
 from samestep.worker.body.run import BodyRun
 from samestep.worker.step import Part, Step, name_of
 
-
 Listing = list[str | list[Any]]
 """The keys that the function returned. One that holds a JAX tree comes with its outline."""
 

@@ -1,6 +1,6 @@
 """A JAX tree that a step function returns, as keyed leaves and an outline, and back.
 
-A rank that computed no slot needs the tree too, so the outline is JSON. It names each node's form by
+A rank that computed no slot needs the tree too, so the outline is JSON. It names a node's form by
 the place where the state had it, since every rank has that.
 """
 
