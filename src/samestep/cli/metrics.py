@@ -80,6 +80,7 @@ def _of_job(status: Status) -> Iterator[Metric]:
         ("pool_least", "The pool waits below this size.", least),
         ("pool_most", "Machines past this size are spares.", most),
         ("first_time_share", "Of this run's time, in new steps.", status.first_time_share),
+        ("weakest_copies", "Of the piece of sharded state with fewest.", status.weakest_copies),
         ("checkpoints_failing", "1 while they cannot be saved.", int(bool(status.unsaved))),
     ]:
         if value is not None:

@@ -116,6 +116,8 @@ def _rows(status: Status) -> Iterator[tuple[str, str]]:
     slow = status.slow_machines
     yield "slow", ", ".join(f"{at} costs {cost_s * 1e3:,.0f} ms a step" for at, cost_s in slow)
     yield "following", ", ".join(status.following)
+    copies = status.weakest_copies
+    yield "copies", "" if copies is None else f"{copies} of the weakest piece"
     yield "results", ", ".join(f"{key} {value:.6g}" for key, value in status.scalars.items())
     saved = ", ".join(f"step {step}" for step in status.checkpoints[-5:])
     unseen = saved and not status.checkpoints_seen

@@ -18,6 +18,7 @@ from samestep.core.messages.status import (
 from samestep.core.reduce import teams
 from samestep.protocol.history import History
 from samestep.protocol.leader.leader import Leader
+from samestep.protocol.leader.shards import weakest_copies
 
 _PHASES = "read", "compute", "wait", "reduce", "commit"
 _MOST_SLOW = 5
@@ -105,6 +106,8 @@ def live(leader: Leader, *, with_workers: bool) -> Status:
     slow = sorted(leader.term.pace.slow.values(), key=lambda each: -each.cost_s)
     status.slow_machines = [(each.machine.address, each.cost_s) for each in slow[:_MOST_SLOW]]
     status.following = [each.address for each in machines if each.id in directive.following]
+    staying = (each for each in heartbeats.values() if each.notice_s is None)
+    status.weakest_copies = weakest_copies(history, staying) if machines else None
     if len(machines) > 2 and directive.action is not Action.WAIT:
         zones = tuple(machine.zone for machine in machines)
         status.teams = str(teams.form(directive.routing.schedule, zones))

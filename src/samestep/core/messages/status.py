@@ -83,6 +83,8 @@ class Status(Struct, kw_only=True):
     slowest_ranks: list[tuple[int, int]]
     slow_machines: list[tuple[str, float]] = []  # Each one's address, and its extra seconds a step.
     following: list[str] = []  # With `balance`, the addresses of the machines that hold no slot.
+    # How many machines that are not leaving have the piece of sharded state that fewest have.
+    weakest_copies: int | None = None
     teams: str = ""  # In which the machines add up large vectors, in words.
     scalars: dict[str, int | float]  # The last step's.
     checkpoints: list[int]
