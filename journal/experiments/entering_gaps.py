@@ -37,8 +37,8 @@ if len(sys.argv) > 1:
     sys.exit()
 
 sys.path.append(".")
-from samestep.core.entries import Commit  # noqa: E402
-from tests.faults.cluster import Cluster  # noqa: E402
+from samestep.core.entries import Commit
+from tests.faults.cluster import Cluster
 
 
 def after(steps):
@@ -70,7 +70,8 @@ with tempfile.TemporaryDirectory() as folder:
     times = [each.time for each in job.ledger(Commit)]
 ends = [*marks.values()][1:]
 gaps = {
-    x: [times[at] - times[at - 1] for at in range(marks[x], end)] for x, end in zip(marks, ends)
-}  # noqa: B905
+    x: [times[at] - times[at - 1] for at in range(marks[x], end)]
+    for x, end in zip(marks, ends, strict=False)
+}
 usual = median(gaps.pop("five machines"))
 print(f"{usual:.2f} s;", "; ".join(f"{x} {max(each) / usual:.2f}" for x, each in gaps.items()))
