@@ -9,6 +9,6 @@ The leader excuses that up to the last search that found nothing. But step 3's s
 
 **Fix.** The leader also excuses a step whose checkpoint the job has gone on from.
 
-**Seen beside it, and not examined.** After the first restore, the ledger's findings no longer had the mark `(read)` for the generator. The job still went back to a checkpoint at its next kill.
+**Seen beside it** (see `read-mark-lost.md`). After the first restore, the ledger's findings no longer had the mark `(read)` for the generator. The job still went back to a checkpoint at its next kill.
 
 **Test.** `test_a_checkpoint_from_just_before_any_data_was_carried_lacks_nothing`, which exited 2 before the fix.
