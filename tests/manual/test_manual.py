@@ -32,10 +32,12 @@ def test_the_numpy_example_prints_what_its_page_says(shell, page):
 
 
 @pytest.mark.slow
-@pytest.mark.skipif(not find_spec("torch"), reason="it needs PyTorch")
-def test_the_readme_example_prints_what_the_readme_says(shell):
-    shown, printed = run_first_example(shell, "README.md")
-    # torch's last bits depend on the processor, so the digest is compared with another run's.
+@pytest.mark.parametrize(("page", "library"), [("README.md", "torch"), ("docs/jax.md", "optax")])
+def test_a_librarys_example_prints_what_its_page_says(shell, page, library):
+    if not find_spec(library):
+        pytest.skip(f"it needs {library}")
+    shown, printed = run_first_example(shell, page)
+    # Their last bits depend on the processor, so the digest is compared with another run's.
     assert [line.partition(", digest")[0] for line in printed] == [
         line.partition(", digest")[0] for line in shown
     ]

@@ -224,7 +224,7 @@ class Job:
         itself. The sums are stored, so a replay gets them back. It may take any time as long as
         its parts keep ending, and no digest includes the sums.
 
-        If `function` reads other values on another rank, that rank computes one part again. It
+        If `function` reads other values on another rank, that rank computes all parts too. It
         must get the same bits, but for the keys in `varying`, such as a timing.
         """
         if self._session.in_body:

@@ -17,7 +17,7 @@ from numpy.lib.array_utils import byte_bounds
 
 from samestep.device.arrays import memory_at
 from samestep.state import generators
-from samestep.state.outside import jax_arrays
+from samestep.state.jax import values as jax
 from samestep.state.outside.census import Path
 from samestep.state.outside.encoding import NATIVE_BASES, loaded, native_base
 from samestep.state.outside.interpreter import CannotSave
@@ -109,7 +109,7 @@ class Decoder:
                 view = _view(self._value(base), raw_dtype(dtype), shape, offset, strides)
                 return tensor_on_storage(view) if is_tensor else view
             case ["jax", content, detail]:
-                return jax_arrays.made(self._value(content), detail)
+                return jax.array_from(self._value(content), detail)
             case ["mapped", place]:
                 name, dtype, _, *rest = self._value(place)
                 return np.memmap(name, dtype, "r", *rest)

@@ -20,7 +20,7 @@ from numpy.lib.array_utils import byte_bounds
 
 from samestep.device import arrays
 from samestep.state import generators
-from samestep.state.outside import jax_arrays
+from samestep.state.jax import values as jax
 from samestep.state.outside.census import Path
 from samestep.state.outside.interpreter import CannotSave
 from samestep.state.outside.kinds import attributes_of, is_a, is_own_code, is_scratch
@@ -155,8 +155,8 @@ class Encoder:
         kind, reader = type(value), kind_of(value)
         if type(reader) in (containers.Array, containers.Tensor):
             return self._array(value)
-        if jax_arrays.is_one(value):
-            elements, detail = jax_arrays.taken_apart(value)
+        if jax.is_array(value):
+            elements, detail = jax.elements_of(value, "")
             return ["jax", self._elements(elements), detail]
         if kind in (bytearray, ArrayType):
             content = self._elements(np.frombuffer(value, np.uint8))

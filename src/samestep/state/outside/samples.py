@@ -17,7 +17,7 @@ from numpy.lib.array_utils import byte_bounds
 from samestep.core.errors import UsageError
 from samestep.device.arrays import on_device
 from samestep.state.digest import array_digest
-from samestep.state.outside import jax_arrays
+from samestep.state.jax import values as jax
 from samestep.state.outside.kinds import attributes_of, is_a
 from samestep.state.outside.parts import containers, kind_of, objects
 from samestep.state.outside.parts.base import BASES, Elements, Items
@@ -108,7 +108,7 @@ class Sampler:
                 todo += inner.values()
                 yield type(kind_of(each)) is objects.Instance, None
             else:
-                yield is_a(each, int | float | str | bytes) or jax_arrays.is_one(each), None
+                yield is_a(each, int | float | str | bytes) or jax.is_array(each), None
 
     def _inside(self, value: Any) -> dict[str, Any] | None:
         kind = kind_of(value)
