@@ -1,0 +1,151 @@
+"""The methods of a trainer that samestep replaces."""
+
+from contextlib import AbstractContextManager, nullcontext
+from dataclasses import dataclass
+from functools import partial
+from typing import TYPE_CHECKING, Any
+
+from transformers import Trainer
+from transformers.integrations.neftune import deactivate_neftune
+from transformers.trainer_callback import ExportableState
+from transformers.trainer_utils import EvalLoopOutput
+
+from samestep.core.errors import UsageError
+from samestep.core.order.steps import whole_number
+from samestep.transformers import exports, hooks
+from samestep.transformers.arguments import check_arguments
+from samestep.transformers.evaluation import Evaluation
+from samestep.transformers.tallies import Tally
+from samestep.transformers.training import Training
+from samestep.worker.job import Job
+
+if TYPE_CHECKING:
+    _Base = Any
+else:
+    _Base = object
+
+
+@dataclass(kw_only=True)
+class _Own:
+    """All that the mixin keeps. On the trainer itself it would pass for the program's data."""
+
+    slots: int
+    balance: bool
+    shard: bool
+    copies: int
+    extra_state: Any
+    job: Job | None = None
+    training: Training | None = None
+    tally: Tally | None = None  # That of the batch which is being computed.
+
+
+class TrainerMixin(_Base):  # type: ignore[misc]
+    """Put it before the trainer, as in `class Trainer(TrainerMixin, transformers.Trainer)`.
+
+    A step is `slots` micro-batches of `per_device_train_batch_size` records, on any number of
+    workers. `balance` is as in `samestep.join`, and `shard` and `copies` as in
+    `samestep.torch.train`. `extra_state` is whatever else training changes, such as an average of
+    the weights.
+    """
+
+    def __init_subclass__(cls, **options: Any) -> None:
+        super().__init_subclass__(**options)
+        if Trainer in cls.__mro__[: cls.__mro__.index(TrainerMixin)]:
+            raise UsageError(f"put TrainerMixin first among the bases of {cls.__name__}")
+
+    def __init__(
+        self,
+        *arguments: Any,
+        slots: int | None = None,
+        balance: bool = False,
+        shard: bool = False,
+        copies: int = 3,
+        extra_state: Any = None,
+        **options: Any,
+    ) -> None:
+        if slots is None:
+            raise UsageError(
+                "give the trainer `slots`, the micro-batches in a step. To keep the batch that you "
+                "had, that is the number of devices times gradient_accumulation_steps"
+            )
+        slots = whole_number("slots", slots, 1)
+        self._samestep = _Own(
+            slots=slots, balance=balance, shard=shard, copies=copies, extra_state=extra_state
+        )
+        super().__init__(*arguments, **options)
+
+    @property
+    def job(self) -> Job | None:
+        """The job, once `train` has joined it."""
+        return self._samestep.job
+
+    def create_accelerator_and_postprocess(self) -> None:
+        """It is the first that the stock `__init__` does with the arguments."""
+        check_arguments(self.args, self._samestep.slots)
+        super().create_accelerator_and_postprocess()
+
+    def train(self, resume_from_checkpoint: Any = None, trial: Any = None, **options: Any) -> Any:
+        if resume_from_checkpoint:
+            raise UsageError(
+                "resume_from_checkpoint cannot be honoured. The same command resumes a job. To "
+                "begin from saved weights, load them with `from_pretrained`"
+            )
+        if trial is not None or self._samestep.training is not None:
+            raise UsageError("a program trains once. Start a job for each trial")
+        check_arguments(self.args, self._samestep.slots)
+        hooks.check_trainer(self, shard=self._samestep.shard)
+        return super().train(**options)
+
+    def _inner_training_loop(self, *_: Any, ignore_keys_for_eval: Any = None, **__: Any) -> Any:
+        # The search for carried data enters the trainer, but not the library's list of callbacks.
+        callbacks = self.callback_handler.callbacks
+        self._callbacks = [each for each in callbacks if not isinstance(each, ExportableState)]
+        self._samestep.training = training = Training(self, ignore_keys_for_eval)
+        output = training.run()
+        if self.neftune_noise_alpha is not None:
+            deactivate_neftune(self.model, self.neftune_hook_handle, self.accelerator)
+        self.is_in_train = False
+        return output
+
+    def log(self, logs: dict[str, Any], start_time: float | None = None) -> None:
+        if (tally := self._samestep.tally) is not None:
+            tally.add(logs)
+        else:
+            super().log(logs, start_time)
+
+    def evaluation_loop(
+        self,
+        dataloader: Any,
+        description: str,
+        prediction_loss_only: bool | None = None,
+        ignore_keys: list[str] | None = None,
+        metric_key_prefix: str = "eval",
+    ) -> Any:
+        arguments = dataloader, description, prediction_loss_only, ignore_keys, metric_key_prefix
+        stock_loop = partial(super().evaluation_loop, *arguments)
+        job, training = self._samestep.job, self._samestep.training
+        if job is None or training is None or description == "Prediction":
+            with self._unhurried():
+                return stock_loop()
+        self.model_wrapped.eval()
+        evaluation = Evaluation(self, job, dataloader, ignore_keys, metric_key_prefix)
+        loss_only = bool(prediction_loss_only or self.args.prediction_loss_only)
+        metrics = evaluation.shared(loss_only=loss_only)
+        if metrics is None:
+            metrics = evaluation.alone(stock_loop)
+        for name, count in training.progress.trls_count().items():
+            metrics[f"{metric_key_prefix}_{name}"] = count
+        if training.is_scheduled:
+            training.progress.remember(metrics)
+        records = len(dataloader.dataset) if hasattr(dataloader.dataset, "__len__") else 0
+        return EvalLoopOutput(None, None, metrics, records)
+
+    def _save_checkpoint(self, model: Any, trial: Any) -> None:
+        assert self._samestep.training is not None
+        if self.args.should_save:
+            with self._unhurried():
+                folder = self._samestep.training.progress.folder(self.state.global_step)
+                exports.export(self, folder)
+
+    def _unhurried(self) -> AbstractContextManager[None]:
+        return self.job.unhurried() if self.job and self.is_in_train else nullcontext()

@@ -1,0 +1,47 @@
+"""Accelerate takes each worker for a lone process, which has the worker's rank.
+
+It would otherwise find a rank in the environment, and start `torch.distributed`. With the rank,
+`is_world_process_zero` and `save_model` act on one worker, as they do under DDP.
+"""
+
+import os
+from functools import wraps
+from typing import Any
+
+from accelerate.state import PartialState
+
+from samestep.worker.start.program import Program
+
+# Accelerate takes any of these as a sign that it has peers.
+_SIGNS = "LOCAL_RANK", "WORLD_SIZE", "PMI_SIZE", "OMPI_COMM_WORLD_SIZE", "MV2_COMM_WORLD_SIZE"
+
+
+def keep_accelerate_alone() -> None:
+    """Under another launcher it does nothing, so the stock Trainer still works there."""
+    if Program.running is None:
+        return
+    stock = PartialState.__init__
+
+    @wraps(stock)
+    def alone(self: Any, *arguments: Any, **options: Any) -> None:
+        if PartialState._shared_state:
+            stock(self, *arguments, **options)
+            return
+        hidden = {name: os.environ.pop(name) for name in _SIGNS if name in os.environ}
+        try:
+            stock(self, *arguments, **options | {"backend": None})
+        finally:
+            os.environ.update(hidden)
+        self.process_index = int(os.environ.get("RANK", 0))
+        self.local_process_index = int(hidden.get("LOCAL_RANK", 0))
+
+    PartialState.__init__ = alone
+    if PartialState._shared_state:  # The program made its arguments first.
+        PartialState().process_index = int(os.environ.get("RANK", 0))
+        PartialState().local_process_index = int(os.environ.get("LOCAL_RANK", 0))
+
+
+def follow(trainer: Any, rank: int) -> None:
+    """A resize may change a worker's rank."""
+    PartialState().process_index = rank
+    trainer.state.is_world_process_zero = trainer.is_world_process_zero()

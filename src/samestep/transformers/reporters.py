@@ -1,0 +1,110 @@
+"""The progress bar and the loggers of `report_to`, which run on whichever worker is rank 0.
+
+A pass may be lost or replayed. So its numbers go into the ledger, and reach the loggers from there.
+"""
+
+import copy
+import os
+from collections.abc import Callable
+from functools import partial
+from numbers import Real
+from typing import Any
+
+from transformers import ProgressCallback
+from transformers.integrations import TensorBoardCallback, WandbCallback
+
+from samestep.core.entries import MAX_METRICS
+from samestep.torch.sums import GRAD_NORM, LOSS
+from samestep.worker.job import Job
+from samestep.worker.step import Step
+
+_LOGGED_LOSS = "logged_loss"  # A mean over several steps. The ledger's `loss` is the step's own.
+_LONGEST_NAME = 100
+
+
+class Reporters:
+    """It stands in for them among the trainer's callbacks, from now until `give_back`."""
+
+    def __init__(self, trainer: Any) -> None:
+        self._trainer, self._handler = trainer, trainer.callback_handler
+        callbacks = self._handler.callbacks
+        self._loggers = list(filter(_is_logger, callbacks))
+        self._bars = [each for each in callbacks if isinstance(each, ProgressCallback)]
+        self._job: Job | None = None
+        self._begun = False
+        self.step: Step | None = None
+        """The one whose pass is running."""
+        callbacks[:] = [x for x in callbacks if x not in (*self._loggers, *self._bars)] + [self]
+
+    def attach(self, job: Job) -> None:
+        self._job = job
+        if self._loggers:
+            job.on_metrics(self._deliver)
+
+    def give_back(self) -> None:
+        self._handler.callbacks.remove(self)
+        self._handler.callbacks += self._loggers + self._bars
+
+    def __getattr__(self, event: str) -> Callable[..., None]:
+        if not event.startswith("on_"):
+            raise AttributeError(event)
+        return partial(self._tell, self._loggers + self._bars, event)
+
+    def on_log(self, *arguments: Any, logs: dict[str, Any], **context: Any) -> None:
+        self._tell(self._bars, "on_log", *arguments, logs=logs, **context)
+        rest = logs if self.step is None else _record(logs, self.step.metrics)
+        if rest:
+            self._tell(self._loggers, "on_log", *arguments, logs=rest, **context)
+
+    def _deliver(self, number: int, row: dict[str, float]) -> None:
+        if "epoch" not in row:  # Every log has that.
+            return
+        logs = {name: value for name, value in row.items() if name not in (LOSS, GRAD_NORM)}
+        if _LOGGED_LOSS in logs:
+            logs |= {LOSS: logs.pop(_LOGGED_LOSS), GRAD_NORM: row[GRAD_NORM]}
+        trainer, state = self._trainer, copy.copy(self._trainer.state)
+        state.global_step, state.epoch, state.is_world_process_zero = number + 1, row["epoch"], True
+        context = {name: x for name, x in vars(self._handler).items() if name != "callbacks"}
+        control = copy.copy(trainer.control)
+        self._tell(self._loggers, "on_log", trainer.args, state, control, logs=logs, **context)
+
+    def _tell(
+        self, callbacks: list[Any], event: str, args: Any, state: Any, control: Any, **context: Any
+    ) -> None:
+        if self._job is None or not state.is_world_process_zero:
+            return
+        if not self._begun:
+            self._begun = True
+            shared = {name: x for name, x in context.items() if name not in ("logs", "metrics")}
+            for each in self._loggers + self._bars:
+                _name_run(each, args, self._job.id)
+                each.on_train_begin(args, state, control, **shared)
+        for each in callbacks:
+            getattr(each, event)(args, state, control, **context)
+
+
+def _is_logger(callback: Any) -> bool:
+    bases = type(callback).__mro__
+    return any(base.__module__.startswith("transformers.integrations") for base in bases)
+
+
+def _name_run(callback: Any, args: Any, job: str) -> None:
+    """So that a restart goes on with the same run."""
+    if isinstance(callback, TensorBoardCallback) and callback.logging_dir is None:
+        callback.logging_dir = os.path.join(args.output_dir, "runs", job)
+    if isinstance(callback, WandbCallback):
+        os.environ.setdefault("WANDB_RUN_ID", job)
+        os.environ.setdefault("WANDB_RESUME", "allow")
+
+
+def _record(logs: dict[str, Any], metrics: dict[str, float]) -> dict[str, Any]:
+    """Returns what the ledger cannot hold."""
+    rest = {}
+    for name in sorted(logs, key=lambda name: name != "epoch"):
+        has_room = len(metrics) < MAX_METRICS or name in metrics
+        fits = 0 < len(name) <= _LONGEST_NAME and name.isprintable()
+        if isinstance(logs[name], Real) and has_room and fits:
+            metrics[_LOGGED_LOSS if name == LOSS else name] = logs[name]
+        else:
+            rest[name] = logs[name]
+    return rest

@@ -1,0 +1,204 @@
+"""The loop that takes the place of the stock Trainer's.
+
+All that the stock loop does between two steps is done in one pass, from `on_optimizer_step` to the
+next `on_step_begin`. What it does before the first step is done before `join`, in every process.
+So a restored worker is where an unbroken one would be.
+"""
+
+import math
+import time
+from collections.abc import Iterator
+from typing import Any
+
+import torch
+from transformers import TrainerState
+from transformers.optimization import GreedyLR
+from transformers.trainer_callback import ExportableState
+from transformers.trainer_utils import TrainOutput, speed_metrics
+
+from samestep.core.errors import UsageError
+from samestep.data.manifest import Manifest
+from samestep.state.outside.kinds import has_state_dict
+from samestep.torch import backward, train
+from samestep.torch.sums import GRAD_NORM
+from samestep.transformers import exports, ranks
+from samestep.transformers.hooks import listener
+from samestep.transformers.progress import Progress
+from samestep.transformers.reporters import Reporters
+from samestep.transformers.slots import slot_functions
+from samestep.worker.job import Job, join
+from samestep.worker.step import Step
+
+_STEPPED_BY_EVALUATION = torch.optim.lr_scheduler.ReduceLROnPlateau, GreedyLR
+
+
+class Training:
+    def __init__(self, trainer: Any, ignore_keys: list[str] | None) -> None:
+        self._trainer, self._args, self._options = trainer, trainer.args, trainer._samestep
+        self._ignore_keys, args = ignore_keys, trainer.args
+        self._loader = trainer.get_train_dataloader()
+        self._records, size = len(self._loader.dataset), args.per_device_train_batch_size
+        self._batch, self._slots_in_epoch = size * self._options.slots, -(-self._records // size)
+        self._steps_in_epoch = -(-self._records // self._batch)
+        by_epochs = math.ceil(args.num_train_epochs * self._steps_in_epoch)
+        self._steps = args.max_steps if args.max_steps > 0 else by_epochs
+        self._set_up()
+        shard = self._options.shard
+        self._needs_gradients = listener(trainer, "on_pre_optimizer_step") or (
+            not shard and listener(trainer, "on_optimizer_step")
+        )
+        self.progress, self._reporters = Progress(trainer), Reporters(trainer)
+        self.is_scheduled = False
+        """Whether the evaluation under way is one that every rank makes."""
+        self._began = time.time()
+
+    def _set_up(self) -> None:
+        trainer, handler = self._trainer, self._trainer.callback_handler
+        exported = [x for x in (*handler.callbacks, trainer.control) if isinstance(x, ExportableState)]
+        trainer.state = TrainerState(stateful_callbacks=exported)
+        trainer.state.train_batch_size = self._args.per_device_train_batch_size
+        trainer.state.compute_steps(self._args, self._steps)
+        epochs = -(-self._steps // self._steps_in_epoch)
+        trainer.state.init_training_references(trainer, self._steps, epochs, None)
+        trainer.create_optimizer_and_scheduler(num_training_steps=self._steps)
+        # The optimizer stays bare, since a machine can share no wrapper of one.
+        trainer.model_wrapped = trainer.accelerator.prepare(trainer.model)
+        trainer.current_gradient_accumulation_steps = 1
+        trainer._initial_num_input_tokens_seen = 0
+        handler.model, handler.train_dataloader = trainer.model, self._loader
+        handler.optimizer, handler.lr_scheduler = trainer.optimizer, trainer.lr_scheduler
+
+    def run(self) -> Any:
+        trainer, options = self._trainer, self._options
+        for event in "on_train_begin", "on_epoch_begin", "on_step_begin":
+            self._fire(event)
+        trainer.model_wrapped.train()
+        data, batch, steps = Manifest.from_counts([self._records]), self._batch, self._steps
+        with join(
+            data,
+            seed=self._args.seed,
+            global_batch=batch,
+            steps=steps,
+            slots=options.slots,
+            balance=options.balance,
+            state=self._state(),
+        ) as job:
+            options.job = job
+            self._reporters.attach(job)
+            ranks.follow(trainer, job.rank)
+            if self._args.eval_on_start and job.first_step == 0:
+                control = dict(vars(trainer.control))
+                trainer._evaluate(None, self._ignore_keys, skip_scheduler=True)
+                vars(trainer.control).update(control)
+                trainer.model_wrapped.train()
+            self._began, is_first = time.time(), True
+            for step, loss in self._loop(job):
+                if is_first:  # Speeds are those of this process.
+                    trainer._initial_num_input_tokens_seen = trainer.state.num_input_tokens_seen
+                    is_first = False
+                ranks.follow(trainer, job.rank)
+                self._reporters.step = step
+                stops = self._pass(step, loss.item())
+                self._reporters.step = None
+                if stops:
+                    break
+        ranks.follow(trainer, job.rank)
+        return self._end(job)
+
+    def _state(self) -> dict[str, Any]:
+        trainer, extra = self._trainer, self._options.extra_state
+        state = {
+            "model": trainer.model,
+            "optimizer": trainer.optimizer,
+            "scheduler": trainer.lr_scheduler,
+            "trainer": self.progress,
+            "callbacks": [x for x in trainer.callback_handler.callbacks if has_state_dict(type(x))],
+        }
+        return state | ({} if extra is None else {"extra": extra})
+
+    def _loop(self, job: Job) -> Iterator[tuple[Step, torch.Tensor]]:
+        trainer, options = self._trainer, self._options
+        prepare, loss = slot_functions(trainer, self._loader)
+        workers = self._args.dataloader_num_workers
+        ahead = {"prepare": prepare, "preparers": workers} if workers else {}
+        if self._needs_gradients:
+            return backward(job, trainer.model, loss, **ahead)
+        sharding = {"shard": options.shard, "copies": options.copies}
+        return train(job, trainer.model, trainer.optimizer, loss, self._clip(), **sharding, **ahead)
+
+    def _clip(self) -> float | None:
+        limit: float | None = self._args.max_grad_norm
+        return limit if limit and limit > 0 else None
+
+    def _pass(self, step: Step, loss: float) -> bool:
+        """Returns whether a callback has ended the training early."""
+        trainer, state = self._trainer, self._trainer.state
+        self.progress.add_step(loss, step.metrics)
+        if self._needs_gradients:
+            parameters, limit = trainer.model.parameters(), self._clip() or math.inf
+            step.metrics[GRAD_NORM] = torch.nn.utils.clip_grad_norm_(parameters, limit).item()
+            self._fire("on_pre_optimizer_step")
+            trainer.optimizer.step()
+        self._fire("on_optimizer_step")
+        logs = {GRAD_NORM: float(step.metrics[GRAD_NORM])}
+        logs["learning_rate"] = trainer._get_learning_rate()
+        if not isinstance(trainer.lr_scheduler, _STEPPED_BY_EVALUATION):
+            trainer.lr_scheduler.step()
+        epoch, place = divmod(step.number, self._steps_in_epoch)
+        state.global_step = step.number + 1
+        state.epoch = epoch + min(1.0, (place + 1) * self._options.slots / self._slots_in_epoch)
+        self._fire("on_step_end")
+        self._log_evaluate_save(logs)
+        ends_epoch = place + 1 == self._steps_in_epoch
+        if ends_epoch or trainer.control.should_training_stop:
+            self._fire("on_epoch_end")
+            self._log_evaluate_save(logs)
+        elif trainer.control.should_epoch_stop:
+            raise UsageError("should_epoch_stop cannot be honoured, since no record is skipped")
+        stops: bool = trainer.control.should_training_stop
+        is_last = state.global_step == self._steps
+        trainer.control.should_training_stop = False  # The job may be extended, or forked.
+        if not (stops or is_last):
+            for event in ["on_epoch_begin"] * ends_epoch + ["on_step_begin"]:
+                self._fire(event)
+        trainer.model_wrapped.train()
+        return stops and not is_last
+
+    def _log_evaluate_save(self, of_step: dict[str, float]) -> None:
+        trainer, progress = self._trainer, self.progress
+        if trainer.control.should_log and progress.window_steps:
+            logs = progress.close_window() | of_step
+            progress.remember(logs)
+            trainer.log(logs, self._began)
+        if trainer.control.should_evaluate:
+            self.is_scheduled = True
+            metrics = trainer._evaluate(None, self._ignore_keys)
+            self.is_scheduled = False
+            is_best = trainer._determine_best_metric(metrics=metrics, trial=None)
+            if is_best and self._args.load_best_model_at_end:
+                progress.keep_best()
+            if self._args.save_strategy == "best":
+                trainer.control.should_save = is_best
+        if trainer.control.should_save:
+            progress.note_saved()
+            trainer._save_checkpoint(trainer.model_wrapped, None)
+            self._fire("on_save")
+
+    def _end(self, job: Job) -> Any:
+        trainer, state, progress = self._trainer, self._trainer.state, self.progress
+        loss = (progress.earlier_loss + progress.window_loss) / max(state.global_step, 1)
+        steps = state.global_step - job.first_step
+        metrics = speed_metrics("train", self._began, steps * self._batch, steps)
+        metrics |= {"total_flos": state.total_flos, "train_loss": loss}
+        trainer._memory_tracker.stop_and_update_metrics(metrics)
+        trainer.log(metrics)
+        if progress.load_best():
+            exports.settle_best(trainer, progress)
+        self._fire("on_train_end")
+        self._reporters.give_back()
+        return TrainOutput(state.global_step, loss, metrics)
+
+    def _fire(self, event: str) -> None:
+        trainer = self._trainer
+        tell = getattr(trainer.callback_handler, event)
+        trainer.control = tell(self._args, trainer.state, trainer.control)
