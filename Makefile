@@ -5,6 +5,8 @@ INSTALLED := .venv/installed
 WITH_TORCH := .venv/with-torch
 OLD ?= .venv-old-torch
 NEW ?= .venv-new-python
+# The versions that docs/trainer.md says are tested.
+TRAINERS := 'transformers==5.27.*' 'accelerate==1.16.*' 'peft==0.22.*' 'trl==1.21.*' 'lightning==2.6.*'
 
 # The plugin starts the longest tests first, and holds workers back while the cores are busy.
 PARALLEL := -p tests.scheduling.plugin --dist load --maxschedchunk 1
@@ -76,5 +78,5 @@ $(INSTALLED): pyproject.toml setup.py $(shell find src -name '*.[ch]') | $(BIN)/
 	touch $@
 
 $(WITH_TORCH): $(INSTALLED)
-	$(call install,.venv,'torch==2.13.0' 'transformers>=4.45' jax numba)
+	$(call install,.venv,'torch==2.13.0' $(TRAINERS) jax numba)
 	touch $@

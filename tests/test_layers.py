@@ -22,6 +22,7 @@ LAYERS = {
     "worker": 5,
     "client": 6,
     "torch": 6,
+    "transformers": 7,
     "launcher": 7,
     "postmortem": 8,
     "cli": 9,

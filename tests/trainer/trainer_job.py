@@ -17,7 +17,6 @@ import peft
 import tokenizers
 import torch
 import transformers
-import trl
 
 import samestep
 from samestep.transformers import TrainerMixin
@@ -89,7 +88,12 @@ class Faults(transformers.TrainerCallback):
                     time.sleep(0.05)
 
     def on_prediction_step(self, args, state, control, **_):
-        note("batches", [state.global_step, os.environ.get("RANK")])
+        note("batches", os.environ.get("RANK"))
+        # The first batch is a probe, which one rank computes for all.
+        while Path("meet").exists() and len(seen := Path("batches").read_text().split()) > 1:
+            if len(set(seen[1:])) > 1:
+                break
+            time.sleep(0.05)
 
 
 class Events(transformers.TrainerCallback):
@@ -107,7 +111,16 @@ class Events(transformers.TrainerCallback):
         optimizer.param_groups[0]["params"][-1].grad[0] = 0
 
 
-for event in "epoch_begin epoch_end optimizer_step step_end evaluate log save train_end".split():
+for event in [
+    "epoch_begin",
+    "epoch_end",
+    "optimizer_step",
+    "step_end",
+    "evaluate",
+    "log",
+    "save",
+    "train_end",
+]:
 
     def record(self, args, state, control, event=event, **_):
         self.seen.append([event, state.global_step])
@@ -150,6 +163,8 @@ given = {
 if plan.patience:
     given["callbacks"].append(transformers.EarlyStoppingCallback(plan.patience))
 if plan.kind == "sft":
+    import trl
+
     base, model = trl.SFTTrainer, transformers.LlamaForCausalLM(config)
     settings = {"packing": True, "max_length": 32, "pad_to_multiple_of": None} | settings
     given |= {"args": trl.SFTConfig(**settings), "peft_config": lora}

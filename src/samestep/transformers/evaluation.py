@@ -132,8 +132,10 @@ class Evaluation:
         if not (loss_only or logits is None or labels is None):
             prediction = EvalPrediction(predictions=logits, label_ids=labels, losses=losses)
             metrics = denumpify_detensorize(self._trainer.compute_metrics(prediction))
-        finite, others = sum(totals for totals, _, _ in parts).tolist()
-        count, loss = finite if args.logging_nan_inf_filter and finite[0] else np.add(finite, others)
+        finite, others = np.sum([totals for totals, _, _ in parts], axis=0).tolist()
+        count, loss = (
+            finite if args.logging_nan_inf_filter and finite[0] else np.add(finite, others)
+        )
         if count:
             metrics[f"{self._name}_loss"] = float(loss / count)
         return self._prefixed(metrics | tallies.means(sums))

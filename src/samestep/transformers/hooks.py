@@ -39,10 +39,12 @@ def check_trainer(trainer: Any, *, shard: bool) -> None:
         for name in sorted(_NOT_CALLED.keys() & vars(base).keys()):
             if base.__module__ not in _KNOWN:
                 raise UsageError(f"{base.__name__}.{name} cannot be honoured. {_NOT_CALLED[name]}")
-    if name := listener(trainer, "on_substep_end"):
-        raise UsageError(f"{name} cannot be honoured, since slots run on many workers")
-    if shard and (name := listener(trainer, "on_pre_optimizer_step")):
-        raise UsageError(f"{name} cannot be honoured with shard=True: no worker has the gradients")
+    if method := listener(trainer, "on_substep_end"):
+        raise UsageError(f"{method} cannot be honoured, since slots run on many workers")
+    if shard and (method := listener(trainer, "on_pre_optimizer_step")):
+        raise UsageError(
+            f"{method} cannot be honoured with shard=True: no worker has the gradients"
+        )
     data = trainer.train_dataset
     if isinstance(data, IterableDataset) or not hasattr(data, "__len__") or not len(data):
         raise UsageError(

@@ -78,7 +78,9 @@ class Progress:
         frozen = {name for name, each in model.named_parameters() if not each.requires_grad}
         left_out = frozen if hasattr(model, "peft_config") else set()
         self._best = {}  # So that there are never two copies.
-        self._best = {x: y.detach().clone() for x, y in self._tensors().items() if x not in left_out}
+        self._best = {
+            x: y.detach().clone() for x, y in self._tensors().items() if x not in left_out
+        }
 
     def load_best(self) -> bool:
         tensors = self._tensors()

@@ -54,7 +54,9 @@ class Training:
 
     def _set_up(self) -> None:
         trainer, handler = self._trainer, self._trainer.callback_handler
-        exported = [x for x in (*handler.callbacks, trainer.control) if isinstance(x, ExportableState)]
+        exported = [
+            x for x in (*handler.callbacks, trainer.control) if isinstance(x, ExportableState)
+        ]
         trainer.state = TrainerState(stateful_callbacks=exported)
         trainer.state.train_batch_size = self._args.per_device_train_batch_size
         trainer.state.compute_steps(self._args, self._steps)

@@ -213,6 +213,8 @@ def _calls_join(script: ast.AST) -> bool:
                 return True
             case ast.ImportFrom(module="samestep") if any(x.name == "join" for x in node.names):
                 return True
+            case ast.ImportFrom(module="samestep.transformers"):
+                return True
     return False
 
 

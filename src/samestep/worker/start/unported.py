@@ -27,7 +27,8 @@ _ADVICE = (
     "    with samestep.join(manifest, seed=0, global_batch=32, state=state) as job:\n"
     "        for step, loss in samestep.torch.train(job, model, optimizer, mean_loss): ...\n"
     "Here `state` holds the model and the optimizer, and `mean_loss(part)` returns the loss of a "
-    "part's records. Remove `init_process_group` and `Accelerator`. See docs/pytorch.md"
+    "part's records. Remove `init_process_group` and `Accelerator`. See docs/pytorch.md. "
+    "Hugging Face's Trainer needs only `samestep.transformers.TrainerMixin`: see docs/trainer.md"
 )
 
 
