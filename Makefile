@@ -78,5 +78,5 @@ $(INSTALLED): pyproject.toml setup.py $(shell find src -name '*.[ch]') | $(BIN)/
 	touch $@
 
 $(WITH_TORCH): $(INSTALLED)
-	$(call install,.venv,'torch==2.13.0' $(TRAINERS) jax numba)
+	$(call install,.venv,'torch==2.13.0' $(TRAINERS) jax flax optax numba)
 	touch $@

@@ -69,16 +69,12 @@ class Evaluation:
         agreed: Metrics = metrics if loss_only else self.once(lambda: metrics, "metrics")
         return agreed
 
-    def alone(self, stock_loop: Callable[[], Any]) -> Metrics:
-        def measure() -> Metrics:
-            with tallies.counting(self._trainer) as tally:
-                metrics: Metrics = stock_loop().metrics
-            metrics.pop(f"{self._name}_model_preparation_time", None)
-            return metrics | self._prefixed(tallies.means(tally.sums))
-
-        with self._job.unhurried():
-            found: Metrics = self.once(measure, "whole")
-        return found
+    def here(self, stock_loop: Callable[[], Any]) -> Any:
+        """This worker goes through all the data."""
+        with tallies.counting(self._trainer) as tally:
+            output = stock_loop()
+        output.metrics.update(self._prefixed(tallies.means(tally.sums)))
+        return output
 
     def once(self, function: Callable[[], Any], what: str) -> Any:
         """One worker calls it. All get its result, as JSON holds it, and so does a replay."""

@@ -17,12 +17,17 @@ _NOT_CALLED = {
     "get_train_dataloader": _ORDER,
     "_get_train_sampler": _ORDER,
     "get_batch_samples": _ORDER,
+    "set_initial_training_values": _ORDER,
     "_inner_training_loop": _LOOP,
+    "_prepare_for_training": _LOOP,
     "_run_epoch": _LOOP,
     "_maybe_log_save_evaluate": _LOOP,
+    "_finalize_training": _LOOP,
+    "_load_best_model": _LOOP,
+    "_save_checkpoint": "Override `save_model`, or use a callback's `on_save`",
     "_clip_grad_norm": "Set max_grad_norm=0, and clip in a callback's `on_pre_optimizer_step`",
 }
-# SFTTrainer's `training_step` only offloads activations, which is refused as an argument.
+# SFTTrainer's own only offload activations, which is refused, and write a model card.
 _KNOWN = "samestep.transformers.mixin", "transformers.trainer", "trl.trainer.sft_trainer"
 
 
@@ -42,9 +47,7 @@ def check_trainer(trainer: Any, *, shard: bool) -> None:
     if method := listener(trainer, "on_substep_end"):
         raise UsageError(f"{method} cannot be honoured, since slots run on many workers")
     if shard and (method := listener(trainer, "on_pre_optimizer_step")):
-        raise UsageError(
-            f"{method} cannot be honoured with shard=True: no worker has the gradients"
-        )
+        raise UsageError(f"{method} cannot be honoured with shard=True: no rank has the gradient")
     data = trainer.train_dataset
     if isinstance(data, IterableDataset) or not hasattr(data, "__len__") or not len(data):
         raise UsageError(

@@ -1,5 +1,6 @@
 """The methods of a trainer that samestep replaces."""
 
+import sys
 from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass
 from functools import partial
@@ -37,6 +38,7 @@ class _Own:
     job: Job | None = None
     training: Training | None = None
     tally: Tally | None = None  # That of the batch which is being computed.
+    first_tokens: int = 0  # Those before this process's first step.
 
 
 class TrainerMixin(_Base):  # type: ignore[misc]
@@ -79,12 +81,22 @@ class TrainerMixin(_Base):  # type: ignore[misc]
         """The job, once `train` has joined it."""
         return self._samestep.job
 
+    @property
+    def _initial_num_input_tokens_seen(self) -> int:
+        """The stock `log` reads it, for the speed."""
+        return self._samestep.first_tokens
+
     def create_accelerator_and_postprocess(self) -> None:
         """It is the first that the stock `__init__` does with the arguments."""
         check_arguments(self.args, self._samestep.slots)
         super().create_accelerator_and_postprocess()
 
-    def train(self, resume_from_checkpoint: Any = None, trial: Any = None, **options: Any) -> Any:
+    def train(
+        self,
+        resume_from_checkpoint: Any = None,
+        trial: Any = None,
+        ignore_keys_for_eval: Any = None,
+    ) -> Any:
         if resume_from_checkpoint:
             raise UsageError(
                 "resume_from_checkpoint cannot be honoured. The same command resumes a job. To "
@@ -94,17 +106,19 @@ class TrainerMixin(_Base):  # type: ignore[misc]
             raise UsageError("a program trains once. Start a job for each trial")
         check_arguments(self.args, self._samestep.slots)
         hooks.check_trainer(self, shard=self._samestep.shard)
-        return super().train(**options)
+        return super().train(ignore_keys_for_eval=ignore_keys_for_eval)
 
     def _inner_training_loop(self, *_: Any, ignore_keys_for_eval: Any = None, **__: Any) -> Any:
-        # The search for carried data enters the trainer, but not the library's list of callbacks.
-        callbacks = self.callback_handler.callbacks
-        self._callbacks = [each for each in callbacks if not isinstance(each, ExportableState)]
+        # The search for carried data enters the program's classes. It would miss a trainer that no
+        # variable holds, and the callbacks in the library's list.
+        unsaved = [x for x in self.callback_handler.callbacks if not isinstance(x, ExportableState)]
+        type(self).in_training = {"trainer": self, "callbacks": unsaved}
         self._samestep.training = training = Training(self, ignore_keys_for_eval)
         output = training.run()
         if self.neftune_noise_alpha is not None:
             deactivate_neftune(self.model, self.neftune_hook_handle, self.accelerator)
         self.is_in_train = False
+        del type(self).in_training
         return output
 
     def log(self, logs: dict[str, Any], start_time: float | None = None) -> None:
@@ -122,17 +136,22 @@ class TrainerMixin(_Base):  # type: ignore[misc]
         metric_key_prefix: str = "eval",
     ) -> Any:
         arguments = dataloader, description, prediction_loss_only, ignore_keys, metric_key_prefix
-        stock_loop = partial(super().evaluation_loop, *arguments)
+        stock_loop: Any = partial(super().evaluation_loop, *arguments)
         job, training = self._samestep.job, self._samestep.training
-        if job is None or training is None or description == "Prediction":
-            with self._unhurried():
-                return stock_loop()
-        self.model_wrapped.eval()
+        if job is None or training is None:
+            return stock_loop()
         evaluation = Evaluation(self, job, dataloader, ignore_keys, metric_key_prefix)
+        # Only the stock `evaluate` is known to want nothing but the stock loop's metrics.
+        is_stock = stock_loop.func.__code__ is Trainer.evaluation_loop.__code__
+        if not (is_stock and sys._getframe(1).f_code is Trainer.evaluate.__code__):
+            with self._unhurried():
+                return evaluation.here(stock_loop)
+        self.model_wrapped.eval()
         loss_only = bool(prediction_loss_only or self.args.prediction_loss_only)
         metrics = evaluation.shared(loss_only=loss_only)
         if metrics is None:
-            metrics = evaluation.alone(stock_loop)
+            with self._unhurried():
+                metrics = evaluation.once(lambda: evaluation.here(stock_loop).metrics, "whole")
         for name, count in training.progress.trls_count().items():
             metrics[f"{metric_key_prefix}_{name}"] = count
         if training.is_scheduled:

@@ -66,7 +66,6 @@ class Training:
         # The optimizer stays bare, since a machine can share no wrapper of one.
         trainer.model_wrapped = trainer.accelerator.prepare(trainer.model)
         trainer.current_gradient_accumulation_steps = 1
-        trainer._initial_num_input_tokens_seen = 0
         handler.model, handler.train_dataloader = trainer.model, self._loader
         handler.optimizer, handler.lr_scheduler = trainer.optimizer, trainer.lr_scheduler
 
@@ -96,7 +95,7 @@ class Training:
             self._began, is_first = time.time(), True
             for step, loss in self._loop(job):
                 if is_first:  # Speeds are those of this process.
-                    trainer._initial_num_input_tokens_seen = trainer.state.num_input_tokens_seen
+                    options.first_tokens = trainer.state.num_input_tokens_seen
                     is_first = False
                 ranks.follow(trainer, job.rank)
                 self._reporters.step = step
