@@ -41,7 +41,7 @@ def test_a_recipe_learns_and_keeps_its_bits_through_a_kill_and_a_resume(shell, r
     assert not (shell.folder / "kill").exists()
     second = shell.run("run", "--workers", 1, "--dir", "run", "train.py")
     assert second.out.splitlines()[-2:] == alone.out.splitlines()[-2:]
-    assert "outside `state`" not in first.err + second.err
+    assert "the program carries" not in first.err + second.err
 
 
 @needs("peft")

@@ -104,7 +104,7 @@ def test_a_kill_of_rank_0_a_late_stop_and_other_workers_change_no_bit(shell, nam
     second = faulty.run("--machines", 2, "--workers", 1)
 
     assert digest(second) == digest(unbroken) != ""
-    assert "outside `state`" not in first.err + second.err
+    assert "the program carries" not in first.err + second.err
     assert faulty.bits() == alone.bits()
     assert faulty.result == alone.result
     assert faulty.curves() == alone.curves()
