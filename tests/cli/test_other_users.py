@@ -13,6 +13,7 @@ from pathlib import Path
 from unittest.mock import patch
 
 import pytest
+from samestep.core.seats import Seats
 
 from samestep.core.errors import UsageError
 from samestep.data.draft import Draft
@@ -254,7 +255,7 @@ def test_a_coordinator_does_without_notes_if_their_name_is_taken(tmp_path, monke
     {"folder": notes.mkdir, "file": notes.touch, "link": lambda: notes.symlink_to(own)}[kind]()
     os.lchown(notes, OTHER, OTHER)
     monkeypatch.setattr(rollback_guard, "_folder", lambda: notes)
-    disk = "host:1", ["host:1"], tmp_path, bytes(16), 5, Position(4, 10)
+    disk = "host:1", Seats.of(["host:1"]), tmp_path, bytes(16), 5, Position(4, 10)
     for _ in range(2):
         with closing(rollback_guard.RollbackGuard(*disk)) as guard:
             assert not guard.vouches

@@ -11,6 +11,7 @@ from replicas import free_addresses
 from xxhash import xxh3_128_digest
 
 from samestep.core.errors import DataError, UsageError
+from samestep.core.seats import Seats
 from samestep.protocol.consensus import Block, Outline, Position, Write
 from samestep.storage.ledger import DATABASE, Ledger, most_advanced_log, read_log
 from samestep.storage.rollback_guard import RollbackGuard, note_path, remove_note
@@ -130,7 +131,7 @@ def vouches(address, folder, name="id", promised=5, position=(4, 10), company="a
     """Starts with this disk, and leaves a note if it is the default one."""
     database_id = xxh3_128_digest(f"{name}{folder}".encode())
     with closing(
-        RollbackGuard(address, company, folder, database_id, promised, Position(*position))
+        RollbackGuard(address, Seats.of([address, *company]), folder, database_id, promised, Position(*position))
     ) as guard:
         if (name, promised, position, company) == ("id", 5, (4, 10), "abc"):
             guard.write(promised, Position(*position))

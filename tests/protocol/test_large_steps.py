@@ -1,6 +1,7 @@
 """A step of very many keys is listed once, compared everywhere, and deposes no sound leader."""
 
 import pytest
+from samestep.core.seats import Seats
 
 from samestep.core.entries import encode
 from samestep.core.reduce.spec import Spec
@@ -48,10 +49,10 @@ def test_one_result_that_differs_between_machines_halts_the_job():
 
 @pytest.mark.parametrize(("ours", "theirs", "more"), [(0, 0, 0), (0, 50, 50), (100 << 16, 0, 45)])
 def test_a_peer_has_more_time_while_a_large_message_is_handled(ours, theirs, more):
-    peers = Peers("a", ["a", "b", "c"])
+    peers = Peers("a", Seats.of("abc"))
     peers.expect(ours)
     peers.hear(
-        PeerStatus("b", peers.coordinators, 1, 1, True, (1, 1), "b", ("a",), None, slack=theirs)
+        PeerStatus("b", peers.seats, 1, 1, True, (1, 1), "b", ("a",), None, slack=theirs)
     )
     for _ in range(SILENCE_TICKS + more):
         peers.tick()

@@ -77,8 +77,8 @@ class Coordinator(Process):
             host.rollback_guard = None
         self.node = Node(
             me=self.address,
-            coordinators=ledger.addresses,
-            found=Write(host.head.promised, host.head.outline, voter),
+            coordinators=self.first_list(),
+            found=Write(host.head.promised, host.head.outline, voter, seats=host.head.seats),
             disk=self,
             host=self,
             listener=self,
@@ -87,6 +87,9 @@ class Coordinator(Process):
         )
         self._tick_s = TICK_S * self.world.random.uniform(0.9, 1.1)
         self.after(0, self._tick)
+
+    def first_list(self):
+        return self.ledger.addresses
 
     def settled(self):
         """The real rule needs a leader that appends one entry at a time, and some here do not."""
@@ -187,11 +190,18 @@ class Ledger:
                 if (address, peer.address) not in world.cuts:
                     peer.after(0.002, peer.node.peer_closed, address)
         damaged = {each.address for each in self.hosts.values() if each.damaged} | {address}
-        if damage and len(damaged) <= len(self.hosts) // 2:
+        if damage and self.can_spare(damaged):
             host.damage(world.random)
             world.note("disk rollback", address, host.head)
         elif world.random.random() < 0.5:
             host.back_up()
+
+    def can_spare(self, damaged):
+        return len(damaged) <= len(self.hosts) // 2
+
+    def seated(self):
+        """The hosts that vouch for what is reported, and how many of them may lack it."""
+        return self.hosts.values(), len(self.hosts) // 2
 
     def check_write(self, coordinator, write):
         if write.voter and write.block is None and isinstance(coordinator.node.role, LogLeader):
@@ -215,8 +225,8 @@ class Ledger:
 
         This fails one or two faults sooner than an entry would be seen to be lost.
         """
-        sound = [host for host in self.hosts.values() if not host.damaged]
-        spare = len(self.hosts) // 2
+        hosts, spare = self.seated()
+        sound = [host for host in hosts if not host.damaged]
         term = max(self._winners, default=0)
         forgetful = sum(host.head.promised < term for host in sound)
         require(forgetful <= spare, f"term {term} was won, but a majority has not promised it")

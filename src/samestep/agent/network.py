@@ -25,6 +25,7 @@ from samestep.core.messages.agents import (
 from samestep.core.messages.blocks import BlockPart
 from samestep.core.messages.following import Piece
 from samestep.core.messages.peers import BetweenAgents, FromPeer, Greeting
+from samestep.core.seats import Seats
 from samestep.protocol.member.member import NOTHING, Member
 from samestep.transport.link import Link
 from samestep.transport.memory import Bytes
@@ -44,10 +45,10 @@ class TcpNetwork:
         stripes: Stripes,
     ) -> None:
         self._stripes = stripes
-        self._loop, self._coordinators, self._secret = loop, coordinators, secret
+        self._loop, self._seats, self._secret = loop, Seats.of(coordinators), secret
         self._timeout_s = policy.machine_timeout_s
-        self._coordinator_links: list[RedialingLink] = []
-        self._leader = 0
+        self._coordinator_links: dict[str, RedialingLink] = {}
+        self._leader = "".join(coordinators[:1])
         self._unanswered = 0
         self._links: dict[tuple[int, bool], Link] = {}  # By agent id, and whether it carries state.
         self._peers: dict[Link, Machine] = {}
@@ -72,18 +73,24 @@ class TcpNetwork:
     ) -> None:
         """`complete` adds to each heartbeat what only the real process knows."""
         self._member, self._me, self._complete = member, me, complete
-        self._coordinator_links = [
-            RedialingLink(
+        self._call(self._seats)
+
+    def _call(self, seats: Seats) -> None:
+        self._seats, links = seats, self._coordinator_links
+        for address in links.keys() - seats.addresses:
+            links.pop(address).close()
+        for address in seats.addresses:
+            links[address] = links.get(address) or RedialingLink(
                 self._loop,
                 address,
                 self._secret,
-                FromLeader,
-                partial(self._from_leader, index),
-                hello=lambda: complete(member.heartbeats.build()),
+                FromLeader | Seats,
+                partial(self._from_leader, address),
+                hello=lambda: self._complete(self._member.heartbeats.build()),
                 timeout_s=self._timeout_s,
             )
-            for index, address in enumerate(self._coordinators)
-        ]
+        if self._leader not in links:
+            self._leader, self._unanswered = seats.addresses[0], _MISSED_REPLIES + 1
 
     @property
     def has_leader(self) -> bool:
@@ -91,7 +98,7 @@ class TcpNetwork:
 
     def close(self) -> None:
         self._loop.remove_reader(self._server.fileno())
-        for redialing in self._coordinator_links:
+        for redialing in self._coordinator_links.values():
             redialing.close()
         for link in (*self._peers, *self._greeted):
             link.close()
@@ -102,7 +109,7 @@ class TcpNetwork:
             return
         self._unanswered += 1
         links = self._coordinator_links
-        for link in [links[self._leader]] if self.has_leader else links:
+        for link in [links[self._leader]] if self.has_leader else links.values():
             if link.connected:
                 link.send(self._complete(message))
 
@@ -124,13 +131,17 @@ class TcpNetwork:
             link.close()
         self._links, self._peers = {}, {}
 
-    def _from_leader(self, index: int, message: FromLeader) -> None:
+    def _from_leader(self, address: str, message: FromLeader | Seats) -> None:
+        if isinstance(message, Seats):
+            if message.succeeds(self._seats):
+                self._call(message)
+            return
         directive = message.directive if isinstance(message, HeartbeatReply) else message
         if isinstance(message, Busy | Enrol) or (
             isinstance(directive, Directive)
             and directive.term >= self._member.context.directive.term
         ):
-            self._leader, self._unanswered = index, 0
+            self._leader, self._unanswered = address, 0
         self._member.from_leader(message)
 
     def _from_peer(self, link: Link, message: BetweenAgents, payload: memoryview | None) -> None:

@@ -13,6 +13,7 @@ from queue import SimpleQueue
 from random import SystemRandom
 
 from samestep.core.errors import DataError, UsageError
+from samestep.core.seats import Seats
 from samestep.protocol.consensus import TICK_S, Lead, Listener, Message, Node, Write
 from samestep.protocol.consensus.messages import Heritage
 from samestep.storage.ledger import CorruptLedger, Ledger
@@ -38,21 +39,21 @@ class Replica:
         secret: bytes,
         listener: Listener,
         heritage: Heritage | None = None,
+        seats: Seats | None = None,
     ) -> None:
-        if me not in coordinators or len(set(coordinators)) != len(coordinators):
+        """Only with `seats`, the set that the list stands for, need it have no seat itself."""
+        if (me not in coordinators and not seats) or len(set(coordinators)) != len(coordinators):
             raise UsageError(
                 f"the coordinators {','.join(coordinators)} must name {me}, and each address once"
             )
         self._loop, self._me, self._folder, self._secret = loop, me, folder, secret
-        self._coordinators, self._listener = coordinators, listener
+        self._listener = listener
         self._closed = False
         self._heard_at = loop.time()
         self._waited: tuple[str | None, int] = (None, 0)
         self._busy_poll = BusyPoll(loop)
-        self._start(learned=[0], heritage=heritage)
-        self._peer_links = {
-            address: self._dial(address) for address in coordinators if address != me
-        }
+        self._start(seats or Seats.of(coordinators), learned=[0], heritage=heritage)
+        self._peer_links = {address: self._dial(address) for address in self._node.peers.audience}
         self._timer = loop.call_later(0, self._tick)
 
     def append(self, payloads: list[bytes]) -> None:
@@ -78,6 +79,18 @@ class Replica:
 
     def challenge(self) -> None:
         self._run(self._node.challenge)
+
+    def replace(self, old: str, new: str) -> str:
+        """Begins to give one's seat to the other, or returns why not yet."""
+        return self._node.replace(old, new)
+
+    @property
+    def seats(self) -> Seats:
+        return self._node.peers.seats
+
+    @property
+    def voters(self) -> set[str]:
+        return self._node.voters
 
     def announce(self, *, lacks_machines: bool) -> None:
         self._node.lacks_machines = lacks_machines
@@ -147,14 +160,15 @@ class Replica:
     # The node's host.
 
     def send(self, address: str, message: object) -> None:
-        peer = self._peer_links.get(address)
-        if peer:
+        if address not in self._peer_links and address in self._node.peers.audience:
+            self._peer_links[address] = self._dial(address)
+        if peer := self._peer_links.get(address):
             peer.send(message)
 
     def soon(self, callback: Callable[[], None]) -> None:
         self._post(self._node, callback)
 
-    def _start(self, learned: Sequence[int], heritage: Heritage | None) -> None:
+    def _start(self, seats: Seats, learned: Sequence[int], heritage: Heritage | None) -> None:
         """`learned` has the digests of the first 0, 1, 2, ... entries that the listener has had."""
 
         def report(count: int, error: DataError | None) -> None:
@@ -165,10 +179,10 @@ class Replica:
             else:
                 self._post(node, lambda: node.disk_stuck(str(error)))
 
-        self._disk = _Disk(self._me, self._folder, self._coordinators, report, self._busy_poll)
+        self._disk = _Disk(self._me, self._folder, seats, report, self._busy_poll)
         self._node = node = Node(
             me=self._me,
-            coordinators=self._coordinators,
+            coordinators=seats.first,
             found=self._disk.found,
             disk=self._disk,
             host=self,
@@ -192,7 +206,7 @@ class Replica:
         if node is self._node and not self._closed:
             node.disk_stuck(str(error))
             self._disk.close()
-            self._start(node.lineage.digests[: node.learned + 1], node.heritage)
+            self._start(self.seats, node.lineage.digests[: node.learned + 1], node.heritage)
 
     def _post(self, node: Node, callback: Callable[[], None]) -> None:
         """Runs the callback on the loop, unless its node is replaced first.
@@ -215,6 +229,8 @@ class Replica:
         self._timer = self._loop.call_later(TICK_S, self._tick)
         self._heard_at = self._loop.time()
         self._run(self._node.tick)
+        for address in self._peer_links.keys() - self._node.peers.audience:
+            self._peer_links.pop(address).close()
         reason = self.waiting_for
         ticks = self._waited[1] + 1 if reason == self._waited[0] else 0
         self._waited = reason, ticks
@@ -229,21 +245,24 @@ class _Disk:
         self,
         address: str,
         folder: Path,
-        coordinators: Sequence[str],
+        seats: Seats,
         report: Callable[[int, DataError | None], None],
         busy_poll: BusyPoll,
     ) -> None:
-        self._ledger = ledger = Ledger(folder, coordinators=len(coordinators))
+        self._ledger = ledger = Ledger(folder, coordinators=len(seats.first))
+        if ledger.seats and ledger.seats.succeeds(seats):
+            seats = ledger.seats
         self.settled = ledger.settled
         position = ledger.outline.position
         try:
             self._guard = RollbackGuard(
-                address, coordinators, folder, ledger.database_id, ledger.promised, position
+                address, seats, folder, ledger.database_id, ledger.promised, position
             )
         except OSError as error:
             ledger.close()
             raise DataError(f"{address} needs a few KB in a writable /dev/shm: {error}") from error
-        self.found = Write(ledger.promised, ledger.outline, self._guard.vouches)
+        changed = seats if seats.number else None
+        self.found = Write(ledger.promised, ledger.outline, self._guard.vouches, None, changed)
         self._report, self._busy_poll = report, busy_poll
         self._queue: SimpleQueue[Write | None] = SimpleQueue()
         self._closing = threading.Event()
@@ -287,6 +306,7 @@ class _Disk:
                 if self._closing.wait(_RETRY_S):
                     return False
             else:
+                self._guard.seats = writes[-1].seats or self._guard.seats
                 if writes[-1].voter:
                     self._guard.write(writes[-1].promised, writes[-1].outline.position)
                 self._report(len(writes), None)

@@ -11,6 +11,7 @@ from collections.abc import Sequence
 from contextlib import ExitStack, closing
 from pathlib import Path
 
+from samestep.core.seats import Seats
 from samestep.storage.ledger import DATABASE, Ledger
 from samestep.storage.rollback_guard import RollbackGuard
 
@@ -38,7 +39,7 @@ def coordinators_to_start(home: Path, addresses: Sequence[str]) -> Sequence[int]
         for place, ledger in ledgers.items():
             held = ledger.promised, ledger.outline.position
             guard = RollbackGuard(
-                addresses[place], addresses, folders[place], ledger.database_id, *held
+                addresses[place], Seats.of(addresses), folders[place], ledger.database_id, *held
             )
             stack.enter_context(closing(guard)).write(*held)
     for error in filter(None, errors):

@@ -22,6 +22,7 @@ import msgspec
 from xxhash import xxh3_64_intdigest
 
 from samestep.core.errors import DataError, UsageError, trying_to
+from samestep.core.seats import Seats
 from samestep.protocol.consensus import Block, Outline, Position, Write
 from samestep.protocol.consensus.lineage import digests_of, diverged, most_advanced, settled_digests
 from samestep.protocol.consensus.messages import Ending
@@ -52,6 +53,7 @@ _SCHEMA = f"""
 """
 _DAMAGE = sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR
 _OPENINGS = msgspec.msgpack.Decoder(tuple[tuple[int, int], ...])
+_SEATS = msgspec.msgpack.Decoder(tuple[Seats | None, Seats | None])  # In force, and proposed.
 
 
 class CorruptLedger(DataError):
@@ -64,6 +66,10 @@ class _Head(msgspec.Struct, array_like=True):
     promised: int
     length: int
     openings_checksum: int
+    seats_checksum: int = 0  # The table `seats` is made when a change is first proposed.
+
+
+_Found = tuple[_Head, Outline, Seats | None]
 
 
 def _checksum(value: bytes, term: int = 0, index: int = 0) -> int:
@@ -74,6 +80,7 @@ class Ledger:
     """One thread may `write` while another calls `read`."""
 
     outline: Outline
+    seats: Seats | None  # None unless they have changed.
     settled: Sequence[int]  # The `settled_digests` of the log that it was opened with.
     _head: _Head
     _writer: sqlite3.Connection
@@ -116,15 +123,19 @@ class Ledger:
                 if write.outline.term != outline.term:
                     checksum = self._adopt(outline, write.outline)
                 outline = write.outline
+            seats, seats_checksum = writes[-1].seats, self._head.seats_checksum
+            if (seats, outline.proposal) != (self.seats, self.outline.proposal):
+                seats_checksum = self._write_seats(seats, outline.proposal)
             head = msgspec.structs.replace(
                 self._head,
+                seats_checksum=seats_checksum,
                 promised=writes[-1].promised,
                 length=outline.length,
                 openings_checksum=checksum,
             )
             _write_head(database, head)
             database.execute("COMMIT")  # Left to `with`, it would be compiled afresh each time.
-        self._head, self.outline = head, outline
+        self._head, self.outline, self.seats = head, outline, seats
 
     def read(self, term: int, start: int, stop: int) -> Iterator[bytes]:
         return _read(self._reader, self._path, term, start, stop)
@@ -142,14 +153,14 @@ class Ledger:
         with _unlockable_by_readers(self._path), _explained(self._path):
             database = sqlite3.connect(self._path, isolation_level=None, check_same_thread=False)
             try:
-                self._head, self.outline = self._check(database, coordinators)
+                self._head, self.outline, self.seats = self._check(database, coordinators)
             except BaseException:
                 database.close()
                 raise
             self._writer = database
             self._reader = sqlite3.connect(self._path, isolation_level=None)
 
-    def _check(self, database: sqlite3.Connection, coordinators: int) -> tuple[_Head, Outline]:
+    def _check(self, database: sqlite3.Connection, coordinators: int) -> _Found:
         database.execute("PRAGMA page_size = 1024")  # A commit's two pages then fit one disk block.
         database.execute("PRAGMA journal_mode = WAL")
         database.execute("PRAGMA synchronous = FULL")
@@ -157,11 +168,11 @@ class Ledger:
         database.execute("PRAGMA wal_autocheckpoint = 512")
         found = _read_head(database, self._path)
         if found is None:
-            found = _Head(os.urandom(16), coordinators, 0, 0, _checksum(b"\x90")), Outline()
+            found = _Head(os.urandom(16), coordinators, 0, 0, _checksum(b"\x90")), Outline(), None
             database.executescript(_SCHEMA)
             _write_head(database, found[0])
             database.execute("COMMIT")
-        head, outline = found
+        head, outline, _ = found
         if head.coordinators != coordinators:
             raise UsageError(
                 f"{self._path} belongs to a job with {head.coordinators} coordinators, not "
@@ -183,6 +194,12 @@ class Ledger:
             some = values[at : at + _VALUES_PER_INSERT]
             rows = ",".join(["(?,?,?,?)"] * (len(some) // 4))
             self._writer.execute(f"INSERT OR REPLACE INTO entries VALUES {rows}", some)
+
+    def _write_seats(self, seats: Seats | None, proposal: Seats | None) -> int:
+        value = msgspec.msgpack.encode((seats, proposal))
+        self._writer.execute("CREATE TABLE IF NOT EXISTS seats (value BLOB)")
+        self._writer.execute("REPLACE INTO seats (rowid, value) VALUES (1, ?)", (value,))
+        return _checksum(value) | 1
 
     def _adopt(self, old: Outline, new: Outline) -> int:
         """Record new openings, and delete the rows that they leave out of the log."""
@@ -249,28 +266,29 @@ class StoredLog:
     position: Position
     payloads: Iterator[bytes]
     database_id: bytes = b""
+    seats: Seats | None = None
 
 
 def read_log(folder: Path) -> StoredLog:
     """Read without changing the ledger, even while its coordinator runs. A missing one is empty."""
     path = folder / DATABASE
 
-    def snapshot() -> Iterator[tuple[bytes, Outline] | bytes]:
+    def snapshot() -> Iterator[_Found | bytes | None]:
         try:
             with _explained(path), _for_reading(path) as database:
                 database.execute("BEGIN")
                 found = _read_head(database, path)
-                outline = found[1] if found else Outline()
-                yield found[0].database_id if found else b"", outline
-                yield from _read_all(database, path, outline)
+                yield found
+                yield from _read_all(database, path, found[1] if found else Outline())
         except CorruptLedger as error:
             raise _verdict(path, error) from None
 
-    if not path.exists():
-        return StoredLog(folder, Position(0, 0), iter(()))
     items = snapshot()
-    database_id, outline = cast(tuple[bytes, Outline], next(items))
-    return StoredLog(folder, outline.position, cast(Iterator[bytes], items), database_id)
+    if not path.exists() or (first := next(items)) is None:
+        return StoredLog(folder, Position(0, 0), iter(()))
+    head, outline, seats = cast(_Found, first)
+    payloads = cast(Iterator[bytes], items)
+    return StoredLog(folder, outline.position, payloads, head.database_id, seats)
 
 
 def most_advanced_log(folders: Iterable[Path], *, spare: int = 0) -> StoredLog:
@@ -416,7 +434,7 @@ def _write_head(database: sqlite3.Connection, head: _Head) -> None:
     database.execute("UPDATE head SET value = ?, checksum = ?", (value, _checksum(value)))
 
 
-def _read_head(database: sqlite3.Connection, path: Path) -> tuple[_Head, Outline] | None:
+def _read_head(database: sqlite3.Connection, path: Path) -> _Found | None:
     (version,) = database.execute("PRAGMA user_version").fetchone()
     if version == 0 and not database.execute("SELECT 1 FROM sqlite_master").fetchall():
         return None
@@ -430,8 +448,20 @@ def _read_head(database: sqlite3.Connection, path: Path) -> tuple[_Head, Outline
     if _checksum(value) == checksum:
         head = msgspec.msgpack.decode(value, type=_Head)
         if _checksum(openings) == head.openings_checksum:
-            return head, Outline(_OPENINGS.decode(openings), head.length)
+            seats, proposal = _read_seats(database, path, head)
+            return head, Outline(_OPENINGS.decode(openings), head.length, proposal), seats
     raise CorruptLedger(f"{path} is corrupt (its head fails its checksum)")
+
+
+def _read_seats(
+    database: sqlite3.Connection, path: Path, head: _Head
+) -> tuple[Seats | None, Seats | None]:
+    if not head.seats_checksum:
+        return None, None
+    (value,) = database.execute("SELECT value FROM seats").fetchone()
+    if _checksum(value) | 1 != head.seats_checksum:
+        raise CorruptLedger(f"{path} is corrupt (its coordinators fail their checksum)")
+    return _SEATS.decode(value)
 
 
 def _read(

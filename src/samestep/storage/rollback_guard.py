@@ -10,20 +10,20 @@ import fcntl
 import logging
 import os
 import struct
-from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 from urllib.parse import quote
 
 from xxhash import xxh3_64_intdigest
 
+from samestep.core.seats import Seats
 from samestep.protocol.consensus import Position
 from samestep.system.trusted_files import open_no_link
 
 log = logging.getLogger(__name__)
 
-# A digest of the coordinators' addresses, the database's id, the promise and the position: one
-# small write, which no kill can tear. The path of the ledger's folder follows it.
+# The `_company`, the database's id, the promise and the position: one small write, which no kill
+# can tear. The path of the ledger's folder follows it.
 _NOTE = struct.Struct("<Q16sQQQ")
 
 
@@ -38,6 +38,11 @@ def _make_folder() -> bool:
     with suppress(FileNotFoundError):
         return _folder().lstat().st_uid == os.getuid()
     return False
+
+
+def _company(seats: Seats, number: int) -> int:
+    """Names the set of this number among those that began with the same list."""
+    return xxh3_64_intdigest(",".join(seats.first).encode(), number)
 
 
 def note_path(address: str) -> Path:
@@ -56,7 +61,7 @@ class RollbackGuard:
     def __init__(
         self,
         address: str,
-        coordinators: Iterable[str],
+        seats: Seats,
         folder: Path,
         database_id: bytes,
         promised: int,
@@ -65,10 +70,9 @@ class RollbackGuard:
         """Compares the note with what the disk holds.
 
         Sets `vouches` if the disk is not behind it. A note that was made among other coordinators
-        says nothing, since these may have gone on without this address.
+        says nothing, since these may have gone on without this address, unless it has kept its seat.
         """
-        self._database_id = database_id
-        self._company = xxh3_64_intdigest(",".join(sorted(coordinators)).encode())
+        self._database_id, self.seats = database_id, seats
         self._ledger_folder = os.fsencode(folder.resolve())
         path = note_path(address)
         self.vouches = False
@@ -79,7 +83,8 @@ class RollbackGuard:
         with suppress(FileNotFoundError, struct.error):
             company, noted_id, noted_promise, *noted = _NOTE.unpack_from(path.read_bytes())
             self.vouches = (
-                (company, noted_id) == (self._company, database_id)
+                noted_id == database_id
+                and any(company == _company(seats, each) for each in seats.tenure(address))
                 and promised >= noted_promise
                 and position >= Position(*noted)
             )
@@ -93,7 +98,8 @@ class RollbackGuard:
 
     def write(self, promised: int, position: Position) -> None:
         if self._file is not None:
-            note = _NOTE.pack(self._company, self._database_id, promised, *position)
+            company = _company(self.seats, self.seats.number)
+            note = _NOTE.pack(company, self._database_id, promised, *position)
             os.pwrite(self._file, note, 0)
 
     def close(self) -> None:

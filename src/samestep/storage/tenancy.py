@@ -13,7 +13,7 @@ import secrets
 import struct
 import threading
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -60,15 +60,22 @@ def tenants(folder: Location) -> list[str]:
     return []
 
 
+def _name(coordinators: Iterable[str]) -> bytes:
+    return ",".join(sorted(coordinators)).encode()
+
+
 class Tenancy:
     """Any thread may call its methods."""
 
     def __init__(self, folder: Location, coordinators: Iterable[str], own: Path = Path()) -> None:
         """`own` is the folder of this coordinator's ledger."""
         self._own = own
-        self._folder, self._ours = folder, ",".join(sorted(coordinators)).encode()
+        self._folder, self._ours = folder, _name(coordinators)
+        self._names = {self._ours}  # Also those of the job's earlier sets of coordinators.
+        self._signed = self._ours
+        self._lock_file: int | None = None
         self._turn = threading.Lock()
-        self._is_locked = self._was_free = False
+        self._was_free = False
         self._renewed_at: float | None = None
 
     def hold(self) -> None:
@@ -79,6 +86,11 @@ class Tenancy:
         with self._turn, trying_to(f"write to {self._folder}"):
             if not self._lock(_PATIENCE_S):
                 self._renew()
+
+    def rename(self, before: Sequence[str], now: Sequence[str]) -> None:
+        """A seat has changed hands. It does not block, and the folder is told by the next hold."""
+        self._names |= {_name(before), _name(now)}
+        self._ours = _name(now)
 
     def lock_soon(self) -> None:
         """Shares the leader's lock, if that can be had, so that a change of leader keeps it."""
@@ -107,8 +119,11 @@ class Tenancy:
 
     def _lock(self, patience_s: float) -> bool:
         """Returns False if there are no locks."""
-        if self._is_locked or not isinstance(self._folder, Path):
-            return self._is_locked
+        if self._lock_file is not None:
+            self._sign(self._lock_file)
+            return True
+        if not isinstance(self._folder, Path):
+            return False
         if self._renewed_at is None:
             require_own_shared(self._folder)
         self._refuse_other_run(self._folder)
@@ -117,20 +132,29 @@ class Tenancy:
         keep_readers_out(lock)
         give_up = time.monotonic() + patience_s
         try:
-            while (theirs := self._enter(lock)) != self._ours:
+            while (theirs := self._enter(lock)) not in self._names:
                 fcntl.lockf(lock, fcntl.LOCK_UN)
                 if time.monotonic() > give_up:
                     advice = f". If those machines are gone, delete {_LOCK} there"
                     raise self._in_use(theirs, advice)
                 time.sleep(0.05)
-            self._is_locked = True
+            self._lock_file = lock
         except OSError as error:
             if error.errno not in _NO_LOCKS:
                 raise
         finally:
-            if not self._is_locked:
+            if self._lock_file is None:
                 os.close(lock)
-        return self._is_locked
+        return self._lock_file is not None
+
+    def _sign(self, lock: int) -> None:
+        """Puts the present coordinators in the place of an earlier set of them."""
+        if (ours := self._ours) != self._signed:
+            if os.pread(lock, 4096, 0) in self._names - {ours}:
+                os.pwrite(lock, ours, 0)
+                os.ftruncate(lock, len(ours))
+                os.fsync(lock)
+            self._signed = ours
 
     def _refuse_other_run(self, folder: Path) -> None:
         """A fork's folder is both a run's and a shared one, so a history shows that it may be."""
@@ -201,7 +225,7 @@ class Tenancy:
         return b"%s\n%s\n" % (self._ours, secrets.token_hex(8).encode())
 
     def _is_ours(self, lease: bytes | None) -> bool:
-        return lease is not None and lease.startswith(self._ours + b"\n")
+        return lease is not None and lease.partition(b"\n")[0] in self._names
 
     def _free_if_unused(self) -> None:
         """Removes the claim of a job that ended before it stored anything to continue from."""

@@ -10,6 +10,7 @@ from typing import Protocol
 
 from msgspec import Struct
 
+from samestep.core.seats import Seats
 from samestep.protocol.consensus.messages import Block, Fetch, Outline, Send
 
 # A block is read or written in under a millisecond, so commits and heartbeats pass between two.
@@ -27,6 +28,7 @@ class Write(Struct, frozen=True):
     outline: Outline
     voter: bool  # If so, the rollback guard is updated after the sync (rule 7).
     block: Block | None = None
+    seats: Seats | None = None  # None while they are those that it was started with.
 
 
 class LogDisk(Protocol):
@@ -53,6 +55,7 @@ class Log:
         self.promised = found.promised
         self.outline = found.outline
         self.voter = found.voter
+        self.seats = found.seats
         self.durable = found
         self.unsynced: deque[Write] = deque()
         # How much of which other log is on hand. It lets a copy outlive a change of term.
@@ -62,6 +65,11 @@ class Log:
 
     def promise(self, term: int) -> None:
         self.promised = term
+        self._write(None)
+
+    def enter(self, seats: Seats, *, keeps_vote: bool) -> None:
+        """Rule 11. Each later promise reaches the disk together with these seats."""
+        self.seats, self.voter = seats, self.voter and keeps_vote
         self._write(None)
 
     def stage(self, target: Outline, block: Block) -> None:
@@ -106,7 +114,7 @@ class Log:
     def _write(self, block: Block | None) -> None:
         if block is not None:
             self._recent.append(block)
-        write = Write(self.promised, self.outline, self.voter, block)
+        write = Write(self.promised, self.outline, self.voter, block, self.seats)
         self.unsynced.append(write)
         self._disk.write(write)
 

@@ -12,6 +12,8 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
+from samestep.core.seats import Seats
+
 
 class Position(NamedTuple):
     """How advanced a log is. The term counts first: a long log may be a stale one."""
@@ -29,6 +31,8 @@ class Outline(Struct, frozen=True, array_like=True):
 
     openings: tuple[tuple[int, int], ...] = ()
     length: int = 0
+    # The next set, if the last opening proposes one (rule 10). No entry follows that opening.
+    proposal: Seats | None = None
 
     @property
     def term(self) -> int:
@@ -110,11 +114,11 @@ class PeerStatus(_Message):
 
     It never waits for the disk.
 
-    But for its claim and its heritage, it only decides who campaigns and when, so a stale one
-    costs only time.
+    But for its seats, its claim and its heritage, it only decides who campaigns and when, so a
+    stale one costs only time.
     """
 
-    coordinators: tuple[str, ...]
+    seats: Seats
     boot: int
     promised: int
     voter: bool

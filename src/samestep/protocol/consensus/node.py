@@ -3,7 +3,8 @@
 An entry is reported once a majority has it. The numbered rules are those of docs/ledger.md.
 
 A leader must win a new term whenever a peer restarts (rule 2). If it continues its own log, the
-listener is not told: appends wait for a moment and the job carries on.
+listener is not told: appends wait for a moment and the job carries on. So it is when a seat changes
+hands: one term's opening proposes the new set, and that set elects the next.
 """
 
 from collections import deque
@@ -11,6 +12,7 @@ from collections.abc import Callable, Collection, Sequence
 from random import Random
 from typing import NamedTuple, Protocol
 
+from samestep.core.seats import Seats
 from samestep.protocol.consensus.election import Candidate, promise_of
 from samestep.protocol.consensus.heritage import is_minority, shortfall
 from samestep.protocol.consensus.lineage import Lineage
@@ -24,6 +26,7 @@ from samestep.protocol.consensus.messages import (
     Fetched,
     Heritage,
     Message,
+    Outline,
     PeerStatus,
     Prepare,
     Promise,
@@ -55,6 +58,9 @@ class Listener(Protocol):
     def follow(self) -> None:
         """It leads no longer. Entries that it had appended may be learned yet, or never."""
 
+    def seated(self, seats: Seats) -> None:
+        """A later set of coordinators is in force. Some may have been passed over."""
+
 
 class Host(Protocol):
     def send(self, address: str, message: Message) -> None: ...
@@ -83,7 +89,7 @@ class Node:
         """`settled` has the digests of the first 0, 1, 2, ... entries that rule 8 is to compare."""
         self.lineage = Lineage(me, settled)
         self.log = Log(disk, found)
-        self.peers = Peers(me, coordinators)
+        self.peers = Peers(me, found.seats or Seats.of(coordinators))
         self.boot = random.getrandbits(63)
         self.role: Candidate | LogLeader | LogFollower | None = None
         self.learned = learned
@@ -95,6 +101,7 @@ class Node:
         self._reported = 0
         self._promise: Promise | None = None
         self._held_back: list[bytes] = []
+        self._wish: tuple[str, str] | None = None  # Who is to leave, and who to come.
         self._confirming: deque[tuple[int, Callable[[], None]]] = deque()
         self._announced: object = None
         self._delivering = False
@@ -109,7 +116,7 @@ class Node:
         if not self.leading:
             raise RuntimeError(f"{self._me} was asked to append, but does not lead")
         self.expect(sum(map(len, payloads)))
-        if isinstance(self.role, LogLeader):
+        if isinstance(self.role, LogLeader) and not self.role.proposal:
             self.role.append(payloads)
         else:
             self._held_back += payloads
@@ -127,6 +134,29 @@ class Node:
         if self.lead and self.peers.can_elect(votes) and not self._disk_trouble:
             self._campaign()
             self._announce()
+
+    def replace(self, old: str, new: str) -> str:
+        """Begins to give one's seat to the other, or returns why not yet. It may come to nothing."""
+        peers, role = self.peers, self.role
+        assert old in peers.coordinators and new not in peers.coordinators
+        if not (self.leading and isinstance(role, LogLeader) and role.reported is not None):
+            return self.waiting_for or "an election is under way"
+        if new not in peers.spares:
+            return self.lineage.conflict or f"no spare coordinator calls from {new}"
+        if len(self.voters - {old}) < peers.majority:
+            lacking = ", ".join(sorted(set(peers.coordinators) - self.voters - {old}))
+            return f"the seat is empty until {new} has caught up, and {lacking} cannot vote now"
+        self._wish = old, new
+        self._campaign()
+        self._announce()
+        return ""
+
+    @property
+    def voters(self) -> set[str]:
+        """For a leader, itself and the peers in reach that have its term's opening."""
+        term = self.log.outline.term
+        found = self.peers.reachable.values()
+        return {self._me, *(x.sender for x in found if x.voter and x.position.term == term)}
 
     def outbid(self, term: int) -> None:
         """Give up the lead, and let no later leader have a term as low as this one."""
@@ -160,7 +190,7 @@ class Node:
     @property
     def lead(self) -> Lead | None:
         """None if this coordinator leads or campaigns, or no peer knows of another that does."""
-        if isinstance(self.role, LogLeader | Candidate):
+        if self._stands:
             return None
         reachable, leader = self.peers.reachable, self.peers.leader()
         for status in [reachable[leader]] if leader else reachable.values():
@@ -169,10 +199,18 @@ class Node:
         return None
 
     @property
+    def _stands(self) -> bool:
+        return self.leading or isinstance(self.role, LogLeader | Candidate)
+
+    @property
     def waiting_for(self) -> str | None:
         """Why this coordinator cannot vote, or has no leader."""
         if self._disk_trouble:
             return self._disk_trouble
+        if isinstance(self.role, LogLeader) and self.role.proposal:
+            staying = set(self.role.proposal.addresses) & set(self.peers.coordinators)
+            lacking = ", ".join(sorted(staying - self.voters))
+            return f"a change of coordinators has begun, and cannot end without {lacking}"
         leader = self.peers.leader()
         if self.leading or isinstance(self.role, LogLeader) or (leader and self.log.voter):
             return None
@@ -192,6 +230,7 @@ class Node:
             return
         if isinstance(message, PeerStatus):
             self.lineage.hear(message)
+            self.peers.note_call(message)
         if not self.lineage.admits(message.sender):
             self.peers.forget(message.sender)
             self._announce()  # The peer may be waiting for a digest.
@@ -203,6 +242,8 @@ class Node:
             case Stored() if isinstance(role, LogLeader):
                 role.acknowledge(message)
             case PeerStatus():
+                if self._is_news(message.seats):
+                    self._enter(message.seats)
                 self.peers.hear(message)
                 self._review()
             case Prepare():
@@ -308,6 +349,26 @@ class Node:
             self.expect(sum(map(len, block.payloads)))
             self._host.send(fetch.sender, Fetched(self._me, block))
 
+    # Changing seats.
+
+    def _is_news(self, seats: Seats) -> bool:
+        """A voter that has gone on past the first change is of a job that began anew since."""
+        own = self.peers.seats
+        is_past = seats.first != own.first or self.lineage.length > seats.first_length
+        return seats.succeeds(own) and not (self.log.voter and not own.number and is_past)
+
+    def _enter(self, seats: Seats) -> None:
+        """Rule 11. With a new boot id, it is in no roster of an earlier set."""
+        was_reporting = isinstance(self.role, LogLeader) and self.role.proposal == seats
+        self.log.enter(seats, keeps_vote=self.peers.seats.number in seats.tenure(self._me))
+        self.boot = self._random.getrandbits(63)
+        self.peers = self.peers.among(seats)
+        self.role, self._deferred_ticks, self._announced = None, 0, None
+        if not (was_reporting and self.peers.is_seated):
+            self._resign()
+        self._listener.seated(seats)
+        self._announce()
+
     # Choosing a role.
 
     def _review(self) -> None:
@@ -327,6 +388,11 @@ class Node:
         elif isinstance(role, Candidate):
             if role.is_hopeless():
                 self._start_over()
+        elif self.leading:  # It has made a new set, whose members have yet to answer.
+            if self._could_win():
+                self._campaign()
+            elif self._deferred_ticks > SILENCE_TICKS:
+                self._resign()
         elif self.peers.leader() or not self._could_win():
             self._deferred_ticks = 0
         elif not self._backoff_ticks and self._deferred_ticks >= self._rank() * SILENCE_TICKS:
@@ -344,7 +410,7 @@ class Node:
         """Every coordinator's status, if all are there and they have no majority of voters."""
         peers, others = self.peers, self.peers.reachable.values()
         voters = self.log.voter + sum(status.voter for status in others)
-        if voters >= peers.majority or len(others) < len(peers.others):
+        if voters >= peers.majority or not peers.is_seated or len(others) < len(peers.others):
             return []
         return [self._status(None), *others]
 
@@ -372,14 +438,25 @@ class Node:
             return
         if adopted != self.log.outline:
             self._resign()  # Another has led in between, and the listener must learn of it.
-        self.role = LogLeader(self.log, self.peers, candidate.ballot, adopted, self._host.send)
+        ballot, proposal = candidate.ballot, self._proposal(adopted)
+        self.role = LogLeader(self.log, self.peers, ballot, adopted, self._host.send, proposal)
         # Any acknowledgement in this term is newer than the questions asked before it.
         self._confirming = deque((0, callback) for _, callback in self._confirming)
-        held_back, self._held_back = self._held_back, []
-        self.role.append(held_back)
+        if not proposal:
+            held_back, self._held_back = self._held_back, []
+            self.role.append(held_back)
+
+    def _proposal(self, adopted: Outline) -> Seats | None:
+        """Rule 10: an earlier leader's change may be in force, so it is proposed again."""
+        seats, wish, self._wish = self.peers.seats, self._wish, None
+        if adopted.proposal and adopted.proposal.is_next_after(seats):
+            return adopted.proposal
+        if wish is None:
+            return None
+        return seats.replacing(*wish, line=self._random.getrandbits(63), length=adopted.length)
 
     def _resign(self) -> None:
-        self.role = None
+        self.role = self._wish = None
         self._deferred_ticks = 0
         self._held_back = []
         self._confirming.clear()
@@ -390,11 +467,11 @@ class Node:
     def _announce(self) -> None:
         """Send a status if its news could start or stop an election, and once a tick."""
         peers = self.peers
-        leader = self._me if isinstance(self.role, LogLeader | Candidate) else peers.leader()
+        leader = self._me if self._stands else peers.leader()
         news = (leader, tuple(peers.heard), self.lineage.claim)
         if news != self._announced:
             self._announced, status = news, self._status(leader)
-            for address in peers.others:
+            for address in peers.audience:
                 self._host.send(address, status)
 
     def _status(self, leader: str | None) -> PeerStatus:
@@ -403,9 +480,7 @@ class Node:
         news = (leader, tuple(peers.heard), self.lineage.claim)
         its = peers.reachable.get(leader or "")
         lacks = its.lacks_machines if its else self.leading and self.lacks_machines
-        return PeerStatus(
-            self._me, peers.coordinators, *state, *news, lacks, peers.slack, self.heritage
-        )
+        return PeerStatus(self._me, peers.seats, *state, *news, lacks, peers.slack, self.heritage)
 
     # Telling the listener.
 
@@ -415,6 +490,9 @@ class Node:
         if isinstance(role, LogLeader | LogFollower):
             self._reported = max(self._reported, role.reported or 0)
             self.heritage = self.heritage if role.reported is None else None
+        if isinstance(role, LogLeader) and role.proposal and role.reported is not None:
+            self._enter(role.proposal)
+            role = None
         if self._delivering:
             return
         if self.learned < self._reported:

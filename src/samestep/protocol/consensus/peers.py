@@ -6,6 +6,7 @@ paused or starved does not wake up blaming everybody else.
 
 from collections.abc import Collection
 
+from samestep.core.seats import Seats
 from samestep.protocol.consensus.messages import PeerStatus, Refuse
 
 SILENCE_TICKS = 10
@@ -13,24 +14,49 @@ _BYTES_IN_A_TICK, _MOST_SLACK = 64 << 10, 600
 
 
 class Peers:
-    def __init__(self, me: str, coordinators: Collection[str]) -> None:
-        self.me = me
-        self.coordinators = tuple(sorted(coordinators))
+    def __init__(self, me: str, seats: Seats) -> None:
+        self.me, self.seats = me, seats
+        self.coordinators = tuple(sorted(seats.addresses))
+        self.is_seated = me in self.coordinators
         self.others = [address for address in self.coordinators if address != me]
         self.majority = len(self.coordinators) // 2 + 1
         self.heard: dict[str, PeerStatus] = {}
         self.reachable: dict[str, PeerStatus] = {}  # Those of `heard` who hear this one too.
         self.stranger: PeerStatus | None = None  # One that was given another list of coordinators.
+        # Those without a seat that know this set, and whose logs are of this history.
+        self.spares: set[str] = set()
+        self._callers: dict[str, int] = {}  # The silence of each that knows the job by any set.
         # The ticks of silence, its own or a peer's, that a large message may yet account for.
         self.slack = 0
         self._silence: dict[str, int] = {}
 
+    def among(self, seats: Seats) -> "Peers":
+        """Nobody is heard in a new set until it has entered that too. All are told of it."""
+        peers = Peers(self.me, seats)
+        peers.slack, peers._callers = self.slack, dict.fromkeys(self.audience, 0)
+        return peers
+
+    @property
+    def audience(self) -> list[str]:
+        """Who gets each status. The first list does, so that it cannot begin the job again."""
+        everyone = dict.fromkeys([*self.others, *self.seats.first, *self._callers])
+        return [address for address in everyone if address != self.me]
+
+    def note_call(self, status: PeerStatus) -> None:
+        if status.seats.is_related(self.seats):
+            self._callers[status.sender] = 0
+
     def hear(self, status: PeerStatus) -> None:
-        if status.coordinators != self.coordinators:
+        if not status.seats.is_related(self.seats):
             self.stranger = status
             return
         if self.stranger and self.stranger.sender == status.sender:
             self.stranger = None
+        if status.seats != self.seats or not self.is_seated:
+            return
+        if status.sender not in self.coordinators:
+            self.spares.add(status.sender)
+            return
         self.heard[status.sender] = status
         self._silence[status.sender] = 0
         if self.me in status.hears:
@@ -49,11 +75,14 @@ class Peers:
             self.forget(refusal.sender)  # Its next status will say what has changed.
 
     def forget(self, address: str) -> None:
+        self.spares.discard(address)
         self.heard.pop(address, None)
         self.reachable.pop(address, None)
 
     def tick(self) -> None:
         self.slack = max(self.slack - 1, 0)
+        self._callers = {x: n + 1 for x, n in self._callers.items() if n < SILENCE_TICKS}
+        self.spares &= self._callers.keys()
         for address, status in list(self.heard.items()):
             self._silence[address] += 1
             if self._silence[address] > SILENCE_TICKS + max(self.slack, status.slack):
@@ -70,14 +99,17 @@ class Peers:
 
     def can_elect(self, voters: Collection[bool]) -> bool:
         """Rule 3, given one flag for each member of a set: a majority of voters, or everyone."""
-        return sum(voters) >= self.majority or len(voters) == len(self.coordinators)
+        is_enough = sum(voters) >= self.majority or len(voters) == len(self.coordinators)
+        return is_enough and self.is_seated
 
     def obstacle(self, voter: bool) -> str:
         """Why there is no leader, in words for the operator."""
+        if not self.is_seated:
+            return f"it has no seat, and the job's coordinators are {','.join(self.coordinators)}"
         if self.stranger:
             return (
                 f"{self.stranger.sender} was started with the coordinators "
-                f"{','.join(self.stranger.coordinators)} and {self.me} with "
+                f"{','.join(self.stranger.seats.lists[0])} and {self.me} with "
                 f"{','.join(self.coordinators)}; give them all the same list"
             )
         voters = [voter, *(status.voter for status in self.reachable.values())]

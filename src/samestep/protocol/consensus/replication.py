@@ -4,6 +4,7 @@ The leader sends each entry once, while its own disk is still syncing it. It kee
 resends nothing: a follower that sees a gap pulls what it lacks, at its own pace.
 """
 
+from samestep.core.seats import Seats
 from samestep.protocol.consensus.log import BLOCK_ENTRIES, Log, LogCopy, fill_block
 from samestep.protocol.consensus.messages import Append, Ballot, Block, Outline, Send, Stored
 from samestep.protocol.consensus.peers import Peers
@@ -11,15 +12,22 @@ from samestep.protocol.consensus.peers import Peers
 
 class LogLeader:
     def __init__(
-        self, log: Log, peers: Peers, ballot: Ballot, adopted: Outline, send: Send
+        self,
+        log: Log,
+        peers: Peers,
+        ballot: Ballot,
+        adopted: Outline,
+        send: Send,
+        proposal: Seats | None,
     ) -> None:
-        self.ballot = ballot
+        self.ballot, self.proposal = ballot, proposal
         self.reported: int | None = None  # None until the opening is reported.
         self._log, self._peers, self._send = log, peers, send
         self._stored: dict[str, int] = {}
         self._probe = 0
         self._echoed: dict[str, int] = {}
-        log.store(Outline((*adopted.openings, (ballot.term, adopted.length)), adopted.length))
+        openings = (*adopted.openings, (ballot.term, adopted.length))
+        log.store(Outline(openings, adopted.length, proposal))
         self.tick()
 
     def append(self, payloads: list[bytes]) -> None:
@@ -62,10 +70,15 @@ class LogLeader:
         )
 
     def _count(self, address: str, length: int) -> None:
-        """Rule 6: only acknowledgements in this term count."""
+        """Rule 6: only acknowledgements in this term count. Rule 10: not that of one who leaves."""
         self._stored[address] = max(length, self._stored.get(address, 0))
-        if len(self._stored) >= self._peers.majority:
-            self.reported = sorted(self._stored.values())[-self._peers.majority]
+        lengths = [
+            length
+            for each, length in self._stored.items()
+            if not self.proposal or each in self.proposal.addresses
+        ]
+        if len(lengths) >= self._peers.majority:
+            self.reported = sorted(lengths)[-self._peers.majority]
 
     def _broadcast(self, block: Block) -> None:
         me, reported = self._peers.me, self.reported or 0
@@ -109,7 +122,7 @@ class LogFollower:
             if part:
                 log.stage(copy.target, part)
         elif part or log.outline.term != self.ballot.term:
-            log.store(Outline(copy.target.openings, copy.held), part)
+            log.store(Outline(copy.target.openings, copy.held, copy.target.proposal), part)
         copy.pull()
 
     def synced(self) -> None:

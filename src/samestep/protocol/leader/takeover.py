@@ -39,7 +39,7 @@ class Takeover:
         return self.knock(call, lead, now, is_member=is_member)
 
     def knock(self, call: Knock, lead: Lead | None, now: float, *, is_member: bool = False) -> bool:
-        if lead is None:
+        if lead is None or not {self._me, lead.address} <= set(self._ring):
             return False
         leader, first, latest = self._calls.get(call.caller, (lead.address, now, now))
         if leader != lead.address or latest < now - call.next_in_s:
@@ -51,6 +51,9 @@ class Takeover:
         due = is_needed and now - first > (_TIMEOUTS + turn / 2) * call.machine_timeout_s
         self._calls[call.caller] = lead.address, now if due else first, now
         return due
+
+    def seated(self, coordinators: Iterable[str]) -> None:
+        self._ring = sorted(coordinators)
 
     def forget(self, agent: int) -> None:
         self._calls.pop(agent, None)
