@@ -5,6 +5,7 @@
     Target.of_run("runs/demo").status().committed_steps
 
 Any coordinator may be down or deposed, so a question goes to all of them until a leader answers.
+A client follows their seats as they change hands.
 """
 
 import asyncio
@@ -24,6 +25,7 @@ from samestep.coordinator.status import recorded
 from samestep.core.entries import Run
 from samestep.core.errors import JobFailed, Unavailable, UsageError
 from samestep.core.messages.agents import Accepted, Drain, ResizeRequest, RunRequest, StopRequest
+from samestep.core.messages.seats import ReplaceRequest, Replacing, Summons
 from samestep.core.messages.status import (
     AT_THE_END,
     CoordinatorStatus,
@@ -33,6 +35,7 @@ from samestep.core.messages.status import (
     StatusRequest,
 )
 from samestep.core.os_text import as_given
+from samestep.core.seats import Seats
 from samestep.storage.claims import FolderClaim
 from samestep.storage.run_files import RunFiles
 from samestep.storage.tenancy import tenants
@@ -47,6 +50,7 @@ TIMEOUT_S = 10.0
 _REPEAT_S = 0.2
 _TOKEN_S = 40.0  # A leader gives up on writing a run's token before this.
 _CROWDS_REPEATS = 100  # In a second, from all who wait for an answer at once.
+_Answer = Presence | Report | Accepted | Seats | Replacing | Summons
 
 
 class NoLeader(Unavailable):
@@ -67,19 +71,20 @@ class Client:
     `crowd` is how many clients may ask together. Their repeats must not swamp the coordinators.
     """
 
-    def __init__(self, addresses: list[str], secret: bytes, crowd: int = 1) -> None:
+    def __init__(
+        self, addresses: list[str], secret: bytes, crowd: int = 1, seats: Seats | None = None
+    ) -> None:
         self.repeat_s = max(_REPEAT_S, crowd / _CROWDS_REPEATS)
-        loop, answers = asyncio.get_running_loop(), Presence | Report | Accepted
-        hello = partial(StatusRequest, AT_THE_END, False)
-        self._peers = [
-            RedialingLink(loop, address, secret, answers, self._receive, hello=hello)
-            for address in addresses
-        ]
+        self.seats, self._secret = seats or Seats.of(addresses), secret
+        self._peers = list(map(self._dial, addresses))
+        self.on_summons: Callable[[Summons], None] = lambda _: None
         self._end: Report | None = None
         self._news = asyncio.Event()
         self._serial = 0
-        self._present: dict[str | None, CoordinatorStatus] = {}
-        self._their_peers: dict[str | None, tuple[str, ...]] = {}
+        self.words: dict[str | None, Presence] = {}  # The answers to the last question.
+        self.leaders_word: Presence | None = None  # The last to any question.
+        self.unled_since: float | None = None  # Since when it has asked, and no leader answered.
+        self._replacing: Replacing | None = None
         self.has_leader = False  # Whether one has answered the last question, if only as busy.
         self._report: Report | None = None
         self._accepted: Accepted | None = None
@@ -97,11 +102,19 @@ class Client:
     @property
     def stranger(self) -> str | None:
         """The last leader's address, if it was started with another list of coordinators."""
-        if self._report is None:
-            return None
-        ours = tuple(sorted(peer.address for peer in self._peers))
-        leader = self._report.leader
-        return leader if self._their_peers.get(leader, ours) != ours else None
+        word = self.leaders_word
+        return word.coordinator.address if word and not word.seats.is_related(self.seats) else None
+
+    def call(self, seats: Seats) -> None:
+        """From now on it asks these coordinators."""
+        self.seats, links = seats, {peer.address: peer for peer in self._peers}
+        self._peers = [
+            links.pop(each) if each in links else self._dial(each) for each in seats.addresses
+        ]
+        for link in links.values():
+            link.close()
+        if self._serial:  # The newcomers have yet to hear the last question.
+            self.send(StatusRequest(self._serial, with_report=False))
 
     async def status(self, timeout_s: float, *, full: bool = True) -> Status:
         """The job as it was at some moment during this call. `full` adds the lists of processes.
@@ -109,7 +122,8 @@ class Client:
         Once the job has halted while this client was connected, it is the job as it was then.
         """
         self._serial += 1
-        self._present, self.has_leader, self._report = {}, False, self._end
+        self.words, self.has_leader, self._report = {}, False, self._end
+        self.unled_since = self.unled_since or time.monotonic()
         await self._ask(StatusRequest(self._serial, full), lambda: self._report, timeout_s)
         assert self._report is not None
         # Wait briefly for the other coordinators. Only a paused one uses up this time, since a dead
@@ -133,6 +147,18 @@ class Client:
         self._accepted = None
         await self._ask(request, lambda: self._accepted or self._end, timeout_s)
         return self._accepted is not None
+
+    async def replace(self, request: ReplaceRequest, timeout_s: float) -> None:
+        """Returns once the newcomer has its seat and the whole ledger."""
+        give_up, self._replacing = time.monotonic() + timeout_s, None
+        while not (last := self._replacing) or last.waiting_for:
+            if last and last.refuses:
+                raise UsageError(last.waiting_for)
+            if time.monotonic() > give_up:
+                why = last.waiting_for if last else "no leader answers"
+                raise Unavailable(f"{why}. The same command goes on with the change")
+            self.send(request)
+            await asyncio.sleep(self.repeat_s / 4)
 
     def follow(self, run: int) -> None:
         """Forgets the end of any run before this one."""
@@ -165,8 +191,19 @@ class Client:
                     self._news.clear()
                     await self._news.wait()
 
-    def _receive(self, message: Presence | Report | Accepted) -> None:
-        if isinstance(message, Accepted):
+    def _dial(self, address: str) -> RedialingLink:
+        loop, hello = asyncio.get_running_loop(), partial(StatusRequest, AT_THE_END, False)
+        return RedialingLink(loop, address, self._secret, _Answer, self._receive, hello=hello)
+
+    def _receive(self, message: _Answer) -> None:
+        if isinstance(message, Seats):
+            if message.succeeds(self.seats):
+                self.call(message)
+        elif isinstance(message, Summons):
+            self.on_summons(message)
+        elif isinstance(message, Replacing):
+            self._replacing = message
+        elif isinstance(message, Accepted):
             self._accepted = message
         elif isinstance(message, Report) and message.serial == AT_THE_END and message.status.over:
             self._report = self._end = message
@@ -175,21 +212,20 @@ class Client:
         elif isinstance(message, Report):
             self._report = self._end or message
         else:
-            self._present[message.coordinator.address] = message.coordinator
-            self._their_peers[message.coordinator.address] = message.peers
-            self.has_leader |= message.leads
+            self.words[message.coordinator.address] = message
+            if message.leads:
+                self.has_leader, self.leaders_word, self.unled_since = True, message, None
         self._news.set()
 
     def _all_present(self) -> bool:
-        return all(peer.address in self._present or peer.link.closed for peer in self._peers)
+        return all(peer.address in self.words or peer.link.closed for peer in self._peers)
 
     def _coordinators(self) -> list[CoordinatorStatus]:
         found = []
         for peer in self._peers:
             problem = "no answer" if peer.connected else peer.problem
-            one = self._present.get(peer.address) or CoordinatorStatus(
-                peer.address, waiting_for=problem
-            )
+            word = self.words.get(peer.address)
+            one = word.coordinator if word else CoordinatorStatus(peer.address, waiting_for=problem)
             one.leader = self._report is not None and self._report.leader == peer.address
             found.append(one)
         return found
@@ -269,6 +305,20 @@ class Target:
             return await client.request(named, left_s)
 
         return bool(self._run(ask, timeout_s))
+
+    def replace_coordinator(self, old: str, new: str, timeout_s: float = 60.0) -> tuple[str, ...]:
+        """Returns the job's coordinators, once `new` has the seat of `old` and the whole ledger."""
+        self._refuse_copy()
+
+        async def ask(client: Client, left_s: float) -> tuple[str, ...] | None:
+            if (status := await self._own_status(client, left_s)) is None:
+                return None
+            await client.replace(ReplaceRequest(old, new, status.job), left_s)
+            return client.seats.addresses
+
+        if (addresses := self._run(ask, timeout_s)) is None:
+            raise UsageError("the job is not running, so there is no coordinator to replace")
+        return addresses
 
     def resume(self, machines: int = 0, timeout_s: float = TIMEOUT_S) -> int:
         """Opens the next run, unless one is open, for agents that are started by hand.

@@ -13,9 +13,9 @@ from pathlib import Path
 from unittest.mock import patch
 
 import pytest
-from samestep.core.seats import Seats
 
 from samestep.core.errors import UsageError
+from samestep.core.seats import Seats
 from samestep.data.draft import Draft
 from samestep.data.page_cache import PageCache
 from samestep.launcher import occupancy

@@ -131,7 +131,14 @@ def vouches(address, folder, name="id", promised=5, position=(4, 10), company="a
     """Starts with this disk, and leaves a note if it is the default one."""
     database_id = xxh3_128_digest(f"{name}{folder}".encode())
     with closing(
-        RollbackGuard(address, Seats.of([address, *company]), folder, database_id, promised, Position(*position))
+        RollbackGuard(
+            address,
+            Seats.of([address, *company]),
+            folder,
+            database_id,
+            promised,
+            Position(*position),
+        )
     ) as guard:
         if (name, promised, position, company) == ("id", 5, (4, 10), "abc"):
             guard.write(promised, Position(*position))

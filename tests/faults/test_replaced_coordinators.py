@@ -91,7 +91,9 @@ class Launched(Cluster):
         return found
 
     def leading(self):
-        return int(next(Path(x.dir) for x in self.status().coordinators if x.leader).parent.name[6:])
+        return int(
+            next(Path(x.dir) for x in self.status().coordinators if x.leader).parent.name[6:]
+        )
 
     def code(self, number):
         self.until(lambda: not self.alive(f"agent-{number}"), f"host {number} to exit")

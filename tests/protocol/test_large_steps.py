@@ -1,10 +1,10 @@
 """A step of very many keys is listed once, compared everywhere, and deposes no sound leader."""
 
 import pytest
-from samestep.core.seats import Seats
 
 from samestep.core.entries import encode
 from samestep.core.reduce.spec import Spec
+from samestep.core.seats import Seats
 from samestep.protocol.consensus.messages import PeerStatus
 from samestep.protocol.consensus.peers import SILENCE_TICKS, Peers
 from samestep.protocol.halt import MustHalt
@@ -51,9 +51,7 @@ def test_one_result_that_differs_between_machines_halts_the_job():
 def test_a_peer_has_more_time_while_a_large_message_is_handled(ours, theirs, more):
     peers = Peers("a", Seats.of("abc"))
     peers.expect(ours)
-    peers.hear(
-        PeerStatus("b", peers.seats, 1, 1, True, (1, 1), "b", ("a",), None, slack=theirs)
-    )
+    peers.hear(PeerStatus("b", peers.seats, 1, 1, True, (1, 1), "b", ("a",), None, slack=theirs))
     for _ in range(SILENCE_TICKS + more):
         peers.tick()
     assert peers.leader() == "b"

@@ -26,7 +26,7 @@ def settled(hosts, seats=FIRST, **how):
 
 
 def test_a_lost_seat_moves_after_two_time_outs_to_the_zone_with_fewest():
-    succession, hosts = Succession(), dict(a="x", b="y", d="x", e="z", f="y")
+    succession, hosts = Succession(), dict(zip("abdef", "xyxzy", strict=True))
     assert move(succession, hosts) is move(succession, hosts, now=19) is None
     assert move(succession, hosts, now=20) == ("c:3", "e:3")
 

@@ -2,12 +2,13 @@
 
 from functools import partial
 
-from . import churn, consensus, departures, forks, job, links, moves, shards, stores
+from . import churn, consensus, departures, forks, job, links, moves, seats, shards, stores
 from .world import Violation, World
 
 SCENARIOS = {
     "ledger": consensus.simulate,
     "moves": moves.simulate,
+    "seats": seats.simulate,
     "job": job.simulate,
     "followers": partial(job.simulate, balance=True),
     "alone": partial(job.simulate, balance=True, alone=True),

@@ -70,7 +70,7 @@ class Pool(Ledger):
         self.hosts = {address: SeatHost(address, self.sets[0]) for address in self.addresses}
         self.zeal = world.random.choice([0.1, 0.3, 1])
         self._begun = set()  # The changes that may yet come into force.
-        self._empty = {}  # The number of the change by which each got a seat that it has not filled.
+        self._empty = {}  # The change by which each got a seat that it has yet to fill.
 
     def replace(self, leader):
         seats, choice = leader.node.peers.seats, self.world.random.choice
@@ -104,7 +104,9 @@ class Pool(Ledger):
     def check_set(self, coordinator, seats):
         if seats.number < len(self.sets):
             require(seats == self.sets[seats.number], f"there are two sets {seats.number}")
-            self.world.events["sets passed over"] += coordinator.host.seats.number < seats.number - 1
+            self.world.events["sets passed over"] += (
+                coordinator.host.seats.number < seats.number - 1
+            )
             return
         before = set(self.sets[-1].addresses)
         (old,), (new,) = before - set(seats.addresses), set(seats.addresses) - before

@@ -27,6 +27,7 @@ from samestep.core.errors import (
     DEPARTURE,
     DISMISSAL,
     DISMISSED,
+    DRAINED,
     NO_OPEN_RUN,
     NOTICE_S,
     TURNED_AWAY,
@@ -193,8 +194,9 @@ class Agent:
             return Exit.FAILED
         if run_number and exit_order.reason.startswith(TURNED_AWAY):
             return UNWELCOME
-        is_dismissed = is_drained or exit_order.reason == DISMISSAL
-        return DISMISSED if run_number and is_dismissed else exit_order.code
+        if run_number and is_drained:
+            return DRAINED
+        return DISMISSED if run_number and exit_order.reason == DISMISSAL else exit_order.code
 
     async def _close_disk(self, exit_order: ExitOrder) -> None:
         """A disk that hangs must not keep the agent. Cutting a write leaves only a draft."""

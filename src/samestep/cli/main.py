@@ -32,6 +32,7 @@ COMMANDS = {
     "resume": "control",
     "resize": "control",
     "drain": "control",
+    "replace-coordinator": "replace_coordinator",
     "adopt": "adopt",
     "verify": "verify",
     "show": "show",
@@ -52,7 +53,7 @@ def build(names: Iterable[str]) -> typer.Typer:
     app = typer.Typer(add_completion=False, no_args_is_help=True, pretty_exceptions_enable=False)
     app.callback()(_common)
     for name in names:
-        command = getattr(import_module(f"samestep.cli.{COMMANDS[name]}"), name)
+        command = getattr(import_module(f"samestep.cli.{COMMANDS[name]}"), name.replace("-", "_"))
         settings = {"allow_interspersed_args": name not in _TAKE_A_SCRIPT}
         app.command(context_settings=settings)(_checking_urls(command, name))
     return app

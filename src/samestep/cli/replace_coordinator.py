@@ -22,5 +22,7 @@ def replace_coordinator(
     """Replace one coordinator, with the job running. Returns when the new one has the ledger."""
     for address in old, new:
         split_address(address)
-    now = Target.of_options(folder, coordinators, secret_file).replace_coordinator(old, new, timeout)
+    now = Target.of_options(folder, coordinators, secret_file).replace_coordinator(
+        old, new, timeout
+    )
     print(f"the coordinators are {','.join(now)}")

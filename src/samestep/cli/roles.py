@@ -29,6 +29,12 @@ def coordinator(
     folder: Annotated[Path, Option("--dir", help="Where its ledger is kept: a local disk.")],
     secret_file: SecretFile = None,
     checkpoint_dir: CheckpointDir = None,
+    spare: Annotated[
+        bool, Option("--spare", help="It is not in --coordinators, and waits to replace one.")
+    ] = False,
+    seats: Annotated[
+        str, Option(hidden=True, help="The set that --coordinators stands for, in JSON.")
+    ] = "null",
     remembered: Annotated[
         bool, Option("--remembered", hidden=True, help="An earlier run gave --checkpoint-dir.")
     ] = False,
@@ -47,12 +53,16 @@ def coordinator(
     """Hold one copy of a job's ledger, and lead the job when elected."""
     addresses = split_addresses(coordinators)
     check_coordinator_count(len(addresses))
-    if listen not in addresses:
-        raise UsageError(f"--listen {listen} must be one of --coordinators, spelled the same")
+    split_address(listen)
+    if listen not in addresses and not spare:
+        raise UsageError(
+            f"--listen {listen} must be one of --coordinators, spelled the same, or give --spare"
+        )
     secret = read_secret(secret_file)
     log_as(_name("coordinator", folder), verbose=verbose)
     # Each role is imported only when it is run, so that neither waits for the other's imports.
     from samestep.coordinator.main import serve
+    from samestep.core.seats import Seats
     from samestep.protocol.consensus.messages import Heritage
 
     serve(
@@ -65,6 +75,7 @@ def coordinator(
         former=former and locate(former),
         launched=launched,
         heritage=msgspec.json.decode(heritage, type=Heritage | None),
+        seats=msgspec.json.decode(seats, type=Seats | None) or Seats.of(addresses),
     )
 
 

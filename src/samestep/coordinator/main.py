@@ -14,6 +14,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from samestep.coordinator.replica import Replica
+from samestep.coordinator.seating import Seating
 from samestep.coordinator.shared_history import GOOD, SharedFolder, SharedHistory
 from samestep.coordinator.watchers import Watchers
 from samestep.core import entries
@@ -44,6 +45,7 @@ from samestep.core.messages.agents import (
     Vote,
 )
 from samestep.core.messages.evaluation import Ask
+from samestep.core.messages.seats import Offer, ReplaceRequest
 from samestep.core.messages.status import (
     AT_THE_END,
     CoordinatorStatus,
@@ -55,6 +57,7 @@ from samestep.core.messages.status import (
     StatusRequest,
 )
 from samestep.core.os_text import storable
+from samestep.core.seats import Seats
 from samestep.protocol.consensus import Message
 from samestep.protocol.consensus.log import fill_block
 from samestep.protocol.consensus.messages import Heritage
@@ -78,8 +81,8 @@ _EXIT_ORDER_S = 5.0
 _REFUSAL_S = 5.0  # How long it tells every launcher that asks why it refuses, before it exits.
 _PAGE_ENTRIES = 512  # Few enough that commits and heartbeats pass between two pages.
 _READ_ENTRIES = 32
-_Request = RunRequest | StopRequest | FarStop | ResizeRequest | Drain
-_Inbound = Message | ToLeader | StatusRequest | PageRequest | Knock | _Request
+_Request = RunRequest | StopRequest | FarStop | ResizeRequest | Drain | ReplaceRequest
+_Inbound = Message | ToLeader | StatusRequest | PageRequest | Knock | Offer | _Request
 
 
 def serve(
@@ -93,6 +96,7 @@ def serve(
     former: Location | None,
     launched: bool,
     heritage: Heritage | None,
+    seats: Seats,
 ) -> None:
     """Runs until SIGINT, or after SIGTERM until the last agent has left."""
 
@@ -107,7 +111,15 @@ def serve(
             launched=launched,
         )
         coordinator = Coordinator(
-            loop, listen, coordinators, folder, secret, shared, launched=launched, heritage=heritage
+            loop,
+            listen,
+            coordinators,
+            folder,
+            secret,
+            shared,
+            launched=launched,
+            heritage=heritage,
+            seats=seats,
         )
         leave_at = float("inf")
 
@@ -145,11 +157,12 @@ class Coordinator:
         *,
         launched: bool = False,
         heritage: Heritage | None = None,
+        seats: Seats | None = None,
     ) -> None:
         self.agents: dict[int, Link] = {}
         self.now = SteadyClock()
         self.date = time.time
-        self._address, self._folder, self._peers = address, folder, tuple(sorted(coordinators))
+        self._address, self._folder = address, folder
         self._history = History()
         self._leader: Leader | None = None
         self._takeover = Takeover(self._history, address, coordinators)
@@ -175,7 +188,9 @@ class Coordinator:
             secret=secret,
             listener=self,
             heritage=heritage,
+            seats=seats,
         )
+        self._seating = Seating(address, self.replica, self.now, launched=launched)
         self._learned = 0
         self._halted_at = 0.0
         self._shared = shared or SharedFolder(None, coordinators, folder, remembered=False)
@@ -183,6 +198,8 @@ class Coordinator:
         self._tasks: set[asyncio.Task[None]] = set()  # They are cancelled when the lead is lost.
         self._refusal = ""
         self._is_outbidding = False
+        if self.replica.seats.number:
+            self.seated(self.replica.seats)
         self._server = Endpoint(
             loop, secret, _Inbound, self._receive, self._closed, on_awaiting=self.replica.expect
         ).listen(address)
@@ -210,7 +227,18 @@ class Coordinator:
         self.now()
         if self._leader is not None:
             self._leader.tick()
+        is_in_step = bool(self._leader and not self._leader.is_between_views)
+        self._seating.tick(self._machine_timeout_s, is_in_step=is_in_step)
         self.replica.announce(lacks_machines=bool(self._leader and self._leader.lacks_machines))
+
+    @property
+    def _machine_timeout_s(self) -> float | None:
+        """None unless it leads a run that is to go on."""
+        leader, history = self._leader, self._history
+        if not (leader and history.runs.is_open) or history.runs.is_stopping or history.finished:
+            return None
+        policy = leader.term.roster.policy
+        return None if leader.term.stop_requested and not policy.pool else policy.machine_timeout_s
 
     def close(self) -> None:
         self._pass_on_halt()
@@ -251,6 +279,8 @@ class Coordinator:
         if self._copy and isinstance(entry, Checkpoint | Finish):
             self._copy.save_soon()
         self._tell(self._leader, entry)
+        if isinstance(entry, Commit) and self._seating.waits_for_commit:
+            self.replica.soon(self._seating.pass_lead)
         if isinstance(entry, View):
             log.info("view %d from step %d: %s", entry.number, entry.start, entry.reason)
         if isinstance(entry, Resize) and self._resizers:
@@ -272,6 +302,16 @@ class Coordinator:
         self._evaluations.start_over()
         for task in self._tasks:
             task.cancel()
+
+    def seated(self, seats: Seats) -> None:
+        """The one place that hears of each later set of coordinators, also at a restart."""
+        (log.warning if self._leader else log.info)(
+            "the coordinators are %s", ",".join(seats.addresses)
+        )
+        self._takeover.seated(seats.addresses)
+        self._shared.seated(seats)
+        for link in *self.agents.values(), *self._watchers.listeners:
+            link.send(seats)
 
     def _tell(self, leader: Leader, entry: Entry) -> None:
         leader.learned(entry)
@@ -404,6 +444,8 @@ class Coordinator:
                 if leader is not None:
                     leader.vote(message)
             case Heartbeat():
+                if link not in self._callers and self.replica.seats.number:
+                    link.send(self.replica.seats)
                 self.agents[message.machine.id], self._callers[link] = link, message.machine.id
                 if leader is not None:
                     self._hear(leader, message)
@@ -420,13 +462,18 @@ class Coordinator:
                     self._evaluations.ask(message, self.now(), leader.term.roster.policy.deadline_s)
             case StatusRequest(serial) if serial == AT_THE_END:
                 self._watchers.listeners.add(link)
+                if self.replica.seats.number:
+                    link.send(self.replica.seats)
             case StatusRequest():
                 leads = bool(leader or self._copy)
-                link.send(Presence(message.serial, self._own_status(), self._peers, leads))
+                seats, absent = self.replica.seats, self._seating.absent if leads else ()
+                link.send(Presence(message.serial, self._own_status(), seats, leads, absent))
                 if message.with_report:
                     self.replica.confirm(partial(self._watchers.add, link, message))
             case PageRequest(start):
                 link.send(Page(start, fill_block(self._payloads_from(start)), self._learned))
+            case Offer():
+                self._seating.hear(link, message)
             case _ if isinstance(message, _Request) and self._is_other_job(message.job):
                 pass
             case RunRequest(asked):
@@ -442,6 +489,9 @@ class Coordinator:
                 if leader is not None:
                     leader.pass_on(message)
                     link.send(Accepted())
+            case ReplaceRequest():
+                if leader is not None:
+                    link.send(self._seating.answer(message))
             case ResizeRequest():
                 is_repeat = (link, message.machines) in self._resizers
                 if leader is not None and leader.term.roster.heartbeats and not is_repeat:
@@ -498,6 +548,7 @@ class Coordinator:
 
     def _closed(self, link: Link, _reason: str) -> None:
         self._watchers.listeners.discard(link)
+        self._seating.closed(link)
         caller = self._callers.pop(link, None)
         if isinstance(caller, str):
             self.replica.peer_closed(caller)

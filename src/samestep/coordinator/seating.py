@@ -8,6 +8,7 @@ from samestep.protocol.succession import Succession, host_in, moved_to
 from samestep.transport.link import Link
 
 _REVIEW_S = 0.1
+_STEP_S = 10.0  # A leader that is to leave waits so long for the step's end, which it would redo.
 _COMMAND_S = 2.0  # For so long after a command was last repeated, no other seat moves.
 
 
@@ -19,6 +20,7 @@ class Seating:
         self._succession = Succession()
         self._links: dict[str, Link] = {}  # By host.
         self._review_at = 0.0
+        self._heir: tuple[str, float] | None = None  # Who is to have its own seat, and since when.
 
     @property
     def absent(self) -> tuple[str, ...]:
@@ -27,7 +29,9 @@ class Seating:
         return tuple(
             address
             for address in self._replica.seats.first
-            if not (host_in(address) in voters or self._succession.is_present(host_in(address), now))
+            if not (
+                host_in(address) in voters or self._succession.is_present(host_in(address), now)
+            )
         )
 
     def hear(self, link: Link, offer: Offer) -> None:
@@ -39,16 +43,32 @@ class Seating:
             del self._links[host]
             self._succession.forget(host)
 
-    def tick(self, machine_timeout_s: float | None) -> None:
+    def tick(self, machine_timeout_s: float | None, *, is_in_step: bool) -> None:
         """The time-out is None unless this coordinator leads a run that is to go on."""
         seats, now = self._replica.seats, self._now()
         if machine_timeout_s is None or len(seats.addresses) == 1:
             self._succession.start_over()
+            self._heir = None
         elif now > self._review_at:
             self._review_at, voters = now + _REVIEW_S, self._replica.voters
             move = self._succession.next_move(seats, self._address, voters, machine_timeout_s, now)
+            is_own = move is not None and move[0] == self._address
+            since = self._heir[1] if self._heir else now
+            self._heir = (move[1], since) if move and is_own else None
             if move:
-                self._move(*move)
+                self._summon(move[1])
+            if move and not (is_own and is_in_step and now < since + _STEP_S):
+                self._replica.replace(*move)
+
+    @property
+    def waits_for_commit(self) -> bool:
+        return self._heir is not None
+
+    def pass_lead(self) -> None:
+        """Call between two steps."""
+        addresses = self._replica.seats.addresses
+        if self._heir and self._address in addresses and self._heir[0] not in addresses:
+            self._replica.replace(self._address, self._heir[0])
 
     def answer(self, request: ReplaceRequest) -> Replacing:
         """Call only on the leader."""
@@ -58,12 +78,12 @@ class Seating:
         if refusal := self._refusal(old, new):
             return Replacing(refusal, refuses=True)
         self._review_at = self._now() + _COMMAND_S
-        return Replacing(self._move(old, new) or "the change is under way")
+        self._summon(new)
+        return Replacing(replica.replace(old, new) or "the change is under way")
 
-    def _move(self, old: str, new: str) -> str:
-        if link := self._links.get(host_in(new)):
-            link.send(Summons(new))
-        return self._replica.replace(old, new)
+    def _summon(self, address: str) -> None:
+        if link := self._links.get(host_in(address)):
+            link.send(Summons(address))
 
     def _refusal(self, old: str, new: str) -> str:
         addresses = self._replica.seats.addresses

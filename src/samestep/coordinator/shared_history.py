@@ -22,6 +22,7 @@ from samestep.core.entries import Break, Checkpoint, Commit, Entry, Finish, Halt
 from samestep.core.errors import DataError, Exit, UsageError, trying_to
 from samestep.core.messages.agents import ExitOrder
 from samestep.core.os_text import storable
+from samestep.core.seats import Seats
 from samestep.protocol import unsaved
 from samestep.protocol.history import History
 from samestep.storage import adoption, tokens
@@ -72,7 +73,7 @@ class SharedFolder:
         self.idle_tokens: set[int] = set()  # Those that no entry of the `wanted` names.
         self._world_size = 0
         self._given, self._remembered, self.own = given, remembered, own
-        self._coordinators = tuple(coordinators)
+        self._seats = Seats.of(coordinators)
         self._tenancies: dict[Location, Tenancy] = {}
         self._agents: set[int] = set()  # Those of the run's last view.
         self._has_progressed = False  # Whether this run has taken the job further.
@@ -125,7 +126,17 @@ class SharedFolder:
         return given  # Machines may mount one folder at different paths.
 
     def tenancy(self, folder: Location) -> Tenancy:
-        return self._tenancies.setdefault(folder, Tenancy(folder, self._coordinators, self.own))
+        if folder not in self._tenancies:
+            now, before, *_ = self._seats.lists
+            self._tenancies.setdefault(folder, Tenancy(folder, now, self.own)).rename(before, now)
+        return self._tenancies[folder]
+
+    def seated(self, seats: Seats) -> None:
+        """Every coordinator signs the folder's lock anew, since the leader may not live to."""
+        self._seats, (now, before, *_) = seats, seats.lists
+        for tenancy in list(self._tenancies.values()):
+            tenancy.rename(before, now)
+            tenancy.lock_soon()
 
     def close(self) -> None:
         for tenancy in self._tenancies.values():

@@ -1,6 +1,6 @@
 """Runs one machine's share of a job on a cluster, as `samestep launch` does.
 
-Every machine in the host list runs an agent, and the first few also run a coordinator. Only those
+Every machine in the host list runs an agent, and a few also run a coordinator. Only those
 few keep asking the leader for the job's status, so its load does not grow with the cluster.
 """
 
@@ -8,6 +8,7 @@ import asyncio
 import logging
 import signal
 import time
+from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
@@ -36,7 +37,9 @@ from samestep.launcher.outdated import retire_outdated_ledgers
 from samestep.launcher.progress import Progress
 from samestep.launcher.renumber import note_new_name, renumber
 from samestep.launcher.run_folder import RunFolder
+from samestep.launcher.seating import Seating, begin_with, in_order, noted_seats
 from samestep.launcher.supervisor import RunResult, Service, Supervisor
+from samestep.protocol.succession import host_in
 from samestep.storage.archive import Archive
 from samestep.storage.run_files import Note
 from samestep.storage.tenancy import require_own_shared
@@ -71,22 +74,25 @@ def run_one_machine(
     log_as(names[place], verbose=options.verbose)
     # With fewer hosts than coordinators, some coordinators share a host. So their number, which a
     # job cannot change, does not depend on the number of hosts.
-    host_of = [number % len(names) for number in range(coordinators)]
+    listed = [f"{names[number % len(names)]}:{port + number}" for number in range(coordinators)]
     home = RunFolder(folder)
+    addresses = in_order(seats := noted_seats(home, listed, names))
     shared, remembered = home.choose_shared(options.checkpoint_dir)
     options = replace(options, checkpoint_dir=shared)
     commands = Commands(
         options=options,
         folder=home.path,
         secret_file=secret_file and secret_file.absolute(),
-        addresses=[f"{names[at]}:{port + number}" for number, at in enumerate(host_of)],
-        coordinators=[number for number, at in enumerate(host_of) if at == place],
+        addresses=addresses,
+        coordinators=[at for at, each in enumerate(addresses) if host_in(each) == names[place]],
+        seats=seats if seats.number else None,
+        host=names[place],
         machines=len(names) - spares,
         host_number=place,
         crew=len(names),
         remembered=remembered,
     )
-    supervisor = OneMachine(commands, place)
+    supervisor = OneMachine(commands, place, names)
     # With the same coordinators, nothing here needs the shared folder. They check it themselves.
     is_same = not home.folders_of("coordinator") or home.note().elected == commands.addresses
     if not asyncio.run(answers(shared, SHARED_S if is_same else None)):
@@ -110,15 +116,16 @@ def run_one_machine(
         retire_outdated_ledgers(home, shared, has_new_company=not is_same)
         leave_former_coordinators(home, names[place], commands.addresses, shared)
         renumber(home, names, place=place, coordinators=commands.coordinators)
+        begin_with(home, seats, names[place], names)
         if commands.coordinators:
             found = heritages(home, commands.coordinators, commands.addresses, shared)
             supervisor.commands = replace(commands, heritages=found)
             home.attend()
             home.publish(note)
         end = supervisor.supervise()
-        if commands.coordinators and end.status is not None:
+        if supervisor.seating.attends and end.status is not None:
             home.note_end(end.entries)
-        elif commands.coordinators and supervisor.missed_end:
+        elif supervisor.commands.coordinators and supervisor.missed_end:
             note_missed_end(home, supervisor.commands.run)
     is_told = any(agent.has_spoken for agent in supervisor.agents.values())
     return end._replace(is_untold=not is_told and end.code not in (Exit.FINISHED, Exit.STOPPED))
@@ -144,8 +151,9 @@ class OneMachine(Supervisor):
 
     LEAVES_ALONE = True
 
-    def __init__(self, commands: Commands, place: int) -> None:
+    def __init__(self, commands: Commands, place: int, hosts: Sequence[str] = ()) -> None:
         super().__init__(commands, fresh=False)
+        self.seating = Seating(self, commands.host, hosts)
         self._place = place
         self.missed_end = False  # Whether it has learned of the job's end, but not from a leader.
         self._looking: asyncio.Future[Halt | None] | None = None
@@ -160,11 +168,17 @@ class OneMachine(Supervisor):
             log.warning("run %d has ended, so this host waits for the next launch", first.run)
         return first
 
+    async def keep_seats(self) -> None:
+        await self.seating.serve(self.client)
+
+    async def know_leader(self) -> None:
+        await self.seating.know_leader(self.client)
+
     def meet_leader(self, first: Status | None) -> None:
         self.commands = commands = replace(self.commands, heritages={})
         home = RunFolder(commands.folder)
         note_company(home, commands.coordinators, commands.addresses)
-        if first is not None and not commands.coordinators:
+        if first is not None and not self.seating.attends:
             hand_over(home, commands.addresses, first, commands.options.checkpoint_dir)
         super().meet_leader(first)
 
@@ -175,7 +189,7 @@ class OneMachine(Supervisor):
             self.finish(RunResult(Exit.FINISHED, DISMISSAL))
 
     def leave(self, status: Status | None) -> None:
-        """The leader decides when the agent goes. A coordinator serves out the notice."""
+        """The leader decides when the agent goes. A seat that none takes serves out the notice."""
         self._gone_at = self._gone_at or time.monotonic() + NOTICE_S
         for agent in self.agents.values():
             if agent.pid in self._processes.agent_ids and not agent.has_notice:

@@ -6,8 +6,10 @@ from pathlib import Path
 
 import msgspec
 
+from samestep.core.seats import Seats
 from samestep.launcher.options import AgentOptions
 from samestep.protocol.consensus.messages import Heritage
+from samestep.protocol.succession import moved_to
 from samestep.system.paths import Location
 
 
@@ -20,6 +22,8 @@ class Commands:
     coordinators: Sequence[int]  # The indexes in `addresses` of those on this machine.
     machines: int
     crew: int  # How many agents the launchers start on all machines together.
+    seats: Seats | None = None  # Those of `addresses`, if some have been replaced.
+    host: str = ""  # This machine's name, if it may take a seat.
     run: int = 0  # The run's number, once the launcher knows it.
     agent_listen: str | None = None
     host_number: int = 0  # This machine's index in `--hosts`.
@@ -28,8 +32,17 @@ class Commands:
     locks: Sequence[int] = ()  # Descriptors of folder locks, which every child holds open.
     heritages: Mapping[int, Heritage] = field(default_factory=dict)  # By index in `addresses`.
 
+    @property
+    def own_addresses(self) -> list[str]:
+        return [self.addresses[place] for place in self.coordinators]
+
     def coordinator(self, place: int) -> list[str]:
-        own = [f"--listen={self.addresses[place]}", *self._common(f"coordinator-{place}")]
+        """If another host has that seat, it is a spare for it."""
+        seated = self.addresses[place]
+        address = moved_to(self.host, seated) if self.host else seated
+        own = [f"--listen={address}", *self._common(f"coordinator-{place}")]
+        own += [] if address == seated else ["--spare"]
+        own += [f"--seats={msgspec.json.encode(self.seats).decode()}"] if self.seats else []
         own += ["--launched"]
         own += ["--remembered"] if self.remembered else []
         own += [f"--former-checkpoint-dir={self.former}"] if self.former else []
@@ -44,9 +57,8 @@ class Commands:
         own += [f"--logs={self.folder / 'logs'}"]
         own += [f"--listen={self.agent_listen}"] if self.agent_listen else []
         own += [f"--host-number={self.host_number}"] if self.host_number else []
-        # The launcher on the first coordinator's machine prints why the job ended, so its agents
-        # need not.
-        own += ["--quiet-end"] if 0 in self.coordinators else []
+        # The launcher on the first machine prints why the job ended, so its agents need not.
+        own += ["--quiet-end"] if self.coordinators and not self.host_number else []
         return ["agent", *own, *self.options.flags(), "--", *self.options.command]
 
     def _common(self, name: str) -> list[str]:

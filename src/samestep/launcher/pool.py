@@ -56,6 +56,7 @@ def join_pool(
     is_bare = not home.ledgers()  # Otherwise its note is that of the ledgers' own coordinators.
     if is_bare:
         home.attend()
+        supervisor.seating.attends = True
         home.publish(Note(addresses, str(secret_file) if secret_file else None, launched=True))
     end = supervisor.supervise()
     if is_bare and end.status is not None:

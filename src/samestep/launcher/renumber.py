@@ -60,8 +60,7 @@ def renumber(home: RunFiles, hosts: list[str], *, place: int, coordinators: Sequ
                 _move_aside(folder)
             if own and not folder.exists():
                 own.pop(0).rename(folder)
-            if host_of(folder, []) != host:
-                write_durably(folder / _HOST_FILE, host.encode())
+            mark_host(folder, host)
         if role == "coordinator" and wanted and own:
             with suppress(CorruptLedger):  # All are, so none is better.
                 if (best := most_advanced_log([*wanted, *own]).folder) in own:
@@ -74,6 +73,11 @@ def renumber(home: RunFiles, hosts: list[str], *, place: int, coordinators: Sequ
     claim = FolderClaim(home.path / f"agent-{place}")
     if not claim.owner() and (job := next(filter(None, map(_job_of, unused)), 0)):
         claim.make(job)
+
+
+def mark_host(folder: Path, host: str) -> None:
+    if host_of(folder, []) != host:
+        write_durably(folder / _HOST_FILE, host.encode())
 
 
 def _is_copied(folder: Path, own: Path) -> bool:

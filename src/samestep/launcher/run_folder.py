@@ -13,6 +13,7 @@ import msgspec
 
 from samestep.core.errors import DataError, UsageError
 from samestep.core.os_text import storable
+from samestep.core.seats import Seats
 from samestep.protocol.history import History
 from samestep.storage import adoption
 from samestep.storage.ledger import most_advanced_log, read_log
@@ -139,6 +140,15 @@ class RunFolder(RunFiles):
         """Records that the job goes on with these coordinators, none of which is here."""
         self._write(msgspec.structs.replace(self.note(), successors=successors, launched=False))
 
+    def note_seats(self, seats: Seats | None, hosts: int) -> None:
+        self._write(msgspec.structs.replace(self.note(), seats=seats, hosts=hosts))
+
+    def follow_seats(self, now: list[str], secret_file: str | None, *, is_current: bool) -> None:
+        """Records that a running job has these coordinators, and if it has left the ledgers here."""
+        self.publish(Note(now, secret_file, launched=True))
+        successors = [] if is_current else now
+        self._write(msgspec.structs.replace(self.note(), elected=now, successors=successors))
+
     def publish(self, note: Note) -> None:
         """Says how to reach the coordinators. What is remembered of earlier runs is kept."""
         old, former = self.note(), self.former_path()
@@ -147,6 +157,8 @@ class RunFolder(RunFiles):
         note.home_inode = old.home_inode or old.inode
         note.inode, note.successors = self.path.stat().st_ino, old.successors
         note.ended_with = old.ended_with
+        if note.launched:
+            note.seats, note.hosts = old.seats, old.hosts
         self._write(note)
 
     def note_end(self, entries: int) -> None:

@@ -76,12 +76,9 @@ class Seating:
         self._home, self._listed = RunFolder(commands.folder), Seats.of(commands.addresses)
         self._seats = commands.seats or self._listed
         self._summoned: dict[str, float] = {}
-        self._attends = bool(commands.coordinators)
+        self._every_s = max(1.0, commands.crew / _OFFERS_A_SECOND)
+        self.attends = bool(commands.coordinators)  # Whether commands can reach the job by --dir.
         self._offered: tuple[Offer | None, float] = None, -inf
-
-    @property
-    def has_seat(self) -> bool:
-        return self._host in map(host_in, self._seats.addresses)
 
     async def serve(self, client: Client) -> None:
         """Runs until it is cancelled."""
@@ -95,9 +92,20 @@ class Seating:
         finally:
             searching.cancel()
 
+    async def know_leader(self, client: Client) -> None:
+        """A host that has only fallen silent counts as dead after a while, so this may wait."""
+        give_up = time.monotonic() + self._offer_now().lasts_s
+        while client.stranger and (word := client.leaders_word) and time.monotonic() < give_up:
+            if self._is_in_place_of_dead_hosts(word):
+                client.call(word.seats)
+            elif self._supervisor.commands.run or not self._has_most_of(word.seats):
+                break
+            else:
+                await asyncio.sleep(_REVIEW_S)
+                await client.is_led(_SEARCH_S)
+        self.review(client)
+
     def review(self, client: Client) -> None:
-        if client.leaders_word and self._is_in_place_of_dead_hosts(client.leaders_word):
-            client.call(client.leaders_word.seats)
         if client.seats != self._seats:
             self._enter(client.seats)
         now, addresses = time.monotonic(), in_order(self._seats)
@@ -110,20 +118,27 @@ class Seating:
         self._supervisor.keep_coordinators(places)
         self._offer(client, now)
 
+    def _offer_now(self) -> Offer:
+        """A seat stays until the leader knows of the notice, since the job may stop for it."""
+        supervisor, options = self._supervisor, self._supervisor.commands.options
+        is_leaving = supervisor.is_going or (
+            supervisor.stopping and not supervisor.commands.coordinators
+        )
+        lasts_s = 2 * self._every_s + options.machine_timeout
+        return Offer(self._host, options.zone or "", lasts_s, is_leaving)
+
     def _offer(self, client: Client, now: float) -> None:
-        supervisor = self._supervisor
-        every_s = max(1.0, supervisor.commands.crew / _OFFERS_A_SECOND)
-        options = supervisor.commands.options
-        lasts_s = 2 * every_s + options.machine_timeout
-        offer = Offer(self._host, options.zone or "", lasts_s, supervisor.stopping)
-        is_due = offer != self._offered[0] or now > self._offered[1] + every_s
-        if is_due and supervisor.commands.run:  # Until then it may yet be refused.
+        offer = self._offer_now()
+        is_due = offer != self._offered[0] or now > self._offered[1] + self._every_s
+        if (
+            is_due and self._host and self._supervisor.commands.run
+        ):  # Until then it may yet be refused.
             self._offered = offer, now
             client.send(offer)
 
     def _hear(self, summons: Summons) -> None:
         own = [moved_to(self._host, address) for address in in_order(self._seats)]
-        if summons.address not in own or self._supervisor.stopping:
+        if summons.address not in own or self._offer_now().is_leaving:
             return
         folder = self._home.path / f"coordinator-{own.index(summons.address)}"
         is_running = time.monotonic() < self._summoned.get(summons.address, -inf) + _SUMMONS_S
@@ -147,20 +162,23 @@ class Seating:
             supervisor.restart_agents()
         with suppress(OSError, DataError, UsageError):  # The next launch then asks the others.
             self._home.note_seats(seats, digest_of(self._hosts))
-            if places and not self._attends:
+            if places and not self.attends:
                 self._home.attend()
-                self._attends = True
-            if self._attends:
-                secret = commands.secret_file and str(commands.secret_file)
-                self._home.follow_seats(addresses, secret, is_seated=self._has_ledger(addresses))
+                self.attends = True
+            if self.attends:
+                secret = str(commands.secret_file) if commands.secret_file else None
+                self._home.follow_seats(addresses, secret, is_current=self._is_current(addresses))
             if commands.run:
                 note_company(self._home, places, addresses)
 
-    def _has_ledger(self, addresses: list[str]) -> bool:
-        """Whether a seat's ledger is in this --dir, which other hosts may share."""
+    def _is_current(self, addresses: list[str]) -> bool:
+        """Whether this --dir, which other hosts may share, has a seat's ledger or else none."""
         hosts = set(map(host_in, addresses))
         folders = self._home.folders_of("coordinator")
-        return self._host in hosts or any(host_of(each, []) in hosts for each in folders)
+        return not folders or not hosts.isdisjoint([self._host, *(host_of(x, []) for x in folders)])
+
+    def _has_most_of(self, seats: Seats) -> bool:
+        return 2 * len({*seats.first, *seats.addresses} & {*self._listed.first}) > len(seats.first)
 
     def _is_in_place_of_dead_hosts(self, leader: Presence) -> bool:
         """Whether its list is another than the job's first, but only where that has dead hosts."""
@@ -175,13 +193,13 @@ class Seating:
         hosts = cycle(self._hosts)
         while True:
             await asyncio.sleep(_SEARCH_S)
-            if time.monotonic() < client.led_at + _SEARCH_S or not client.is_asking:
+            if time.monotonic() < (client.unled_since or inf) + _SEARCH_S:
                 continue
             some = set(islice(hosts, _SEARCHED_HOSTS))
             addresses = {moved_to(host, each) for host in some for each in self._seats.first}
             addresses -= set(self._seats.addresses)
             with closing(Client(sorted(addresses), self._supervisor.secret)) as scout:
-                await scout.is_led(_SEARCH_S, everywhere=True)
+                await scout.is_led(_SEARCH_S)
             for word in scout.words.values():
                 if word.seats.succeeds(client.seats) or (
                     word.leads and self._is_in_place_of_dead_hosts(word)

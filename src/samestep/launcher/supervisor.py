@@ -16,6 +16,7 @@ import signal
 import sys
 import time
 from abc import ABC, abstractmethod
+from collections.abc import Collection
 from contextlib import closing, suppress
 from dataclasses import dataclass, replace
 from functools import partial
@@ -24,7 +25,7 @@ from typing import NamedTuple, NoReturn
 
 from samestep.client import Client, NoLeader
 from samestep.core.entries import Run
-from samestep.core.errors import DISMISSED, UNWELCOME, DataError, Exit, without_traceback
+from samestep.core.errors import DISMISSED, DRAINED, UNWELCOME, DataError, Exit, without_traceback
 from samestep.core.messages.agents import RunRequest, StopRequest
 from samestep.core.messages.status import FarStop, Knock, Status
 from samestep.core.os_text import as_given
@@ -91,7 +92,7 @@ class Service:
     # The exit code of an agent that left by its own choice. The leader's next status shows whether
     # the job has halted, the agent was dismissed, or it must be restarted.
     unexplained: int | None = None
-    is_dismissed: bool = False  # Whether a resize has sent it away.
+    is_dismissed: bool = False  # Whether a resize has sent it away, or it has lost its seat.
     has_stopped: bool = False  # Whether it has ever left on a request to stop, as a spare does.
     has_notice: bool = False  # Whether its present process has been passed a SIGTERM.
     has_spoken: bool = False  # Whether it last exited by itself, and so has printed why.
@@ -103,6 +104,10 @@ class Service:
     def signal(self, number: int) -> None:
         if self.pid is not None:
             os.kill(self.pid, number)
+
+
+def _cancel(task: asyncio.Task[None], _end: object) -> None:
+    task.cancel()
 
 
 class Supervisor(ABC):
@@ -118,7 +123,8 @@ class Supervisor(ABC):
         self.commands, self._fresh = commands, fresh
         self.agents: dict[int, Service] = {}
         self.stopping = False
-        self._secret = read_secret(commands.secret_file)
+        self.is_going = False  # Whether the leader has heard that this machine has had notice.
+        self.secret = read_secret(commands.secret_file)
         self._coordinators = [Service("coordinator", place) for place in commands.coordinators]
         self._saw_leader = self._has_started = False
         self._now = SteadyClock()
@@ -168,6 +174,27 @@ class Supervisor(ABC):
 
     def leave(self, status: Status | None) -> None:  # noqa: B027
         """Called at SIGTERM, and with each status after it."""
+
+    async def keep_seats(self) -> None:  # noqa: B027
+        """Runs beside the polling, where coordinators may be replaced."""
+
+    async def know_leader(self) -> None:  # noqa: B027
+        """Called after each status, before a leader with other coordinators is refused."""
+
+    def keep_coordinators(self, places: Collection[int]) -> None:
+        """Starts those of these that do not run here, and ends all others."""
+        for service in self._coordinators:
+            if service.number not in places and not service.is_dismissed:
+                service.is_dismissed = True
+                service.signal(signal.SIGINT)
+        self._coordinators = [x for x in self._coordinators if x.pid or not x.is_dismissed]
+        for place in sorted({*places} - {each.number for each in self._coordinators}):
+            self._coordinators.append(Service("coordinator", place))
+            self._start(self._coordinators[-1])
+
+    def restart_agents(self) -> None:
+        for agent in self.agents.values():
+            agent.signal(signal.SIGKILL)
 
     def first_agents(self) -> int:
         """How many agents this machine expects to start."""
@@ -230,12 +257,14 @@ class Supervisor(ABC):
             for service in self._coordinators:
                 self._start(service)
             crowd = 1 if self._coordinators else self.commands.machines
-            with closing(Client(self.commands.addresses, self._secret, crowd)) as self.client:
-                follower = asyncio.create_task(self._follow())
-                self._end.add_done_callback(lambda _: follower.cancel())
-                await asyncio.wait([follower])
-                if not follower.cancelled():
-                    follower.result()
+            addresses, seats = self.commands.addresses, self.commands.seats
+            with closing(Client(addresses, self.secret, crowd, seats)) as self.client:
+                tasks = [asyncio.create_task(each) for each in (self._follow(), self.keep_seats())]
+                for task in tasks:
+                    self._end.add_done_callback(partial(_cancel, task))
+                for task in (await asyncio.wait(tasks, return_when=asyncio.FIRST_EXCEPTION))[0]:
+                    if not task.cancelled():
+                        task.result()
             end, staying = self._end.result(), [x for x in self.agents.values() if x.pid]
             await self.wind_down(end)
         failed = [each for each in staying if each.unexplained == Exit.FAILED]
@@ -248,8 +277,7 @@ class Supervisor(ABC):
         """Polls the leader until the job halts. Meanwhile it replaces agents and shows progress."""
         first = None if self._fresh else await self.first_status()
         self._steps_at_first = first.committed_steps if first else 0
-        own = [self.commands.addresses[place] for place in self.commands.coordinators]
-        if first and first.over and self.client.report.leader in own:
+        if first and first.over and self.client.report.leader in self.commands.own_addresses:
             return self._finish_by(first)  # Its own coordinator has seen the run to its end.
         number = first.next_run if first else 1
         run = Run(number, self.commands.machines, self.commands.options.workers)
@@ -259,7 +287,7 @@ class Supervisor(ABC):
         while True:
             exited = [agent for agent in self.agents.values() if agent.unexplained is not None]
             self.client.follow(number)
-            self.client.send(RunRequest(run, self._job), only=own)
+            self.client.send(RunRequest(run, self._job), only=self.commands.own_addresses)
             status = await self._status()
             self._note(status)
             if status.next_run > number:
@@ -308,6 +336,7 @@ class Supervisor(ABC):
         while True:
             try:
                 status = await self.client.status(patience_s, full=False)
+                await self.know_leader()
                 if not (why := self._other_job(status)):
                     return status
                 self.finish(RunResult(Exit.USAGE, f"{why}. Give this job another --port"))
@@ -355,6 +384,9 @@ class Supervisor(ABC):
         ids = {(agent.pid, agent.home.rpartition("/")[2]): agent.id for agent in status.agents}
         for agent in self.agents.values():
             agent.agent_id = ids.get((agent.pid or 0, str(agent)), agent.agent_id)
+        own = {agent.agent_id for agent in self.agents.values()}
+        self.is_going |= any(each.leaving and each.id in own for each in status.agents)
+        self.is_going |= self.stopping and not any(agent.pid for agent in self.agents.values())
         moved = self.agents.values() if status.committed_steps != self._committed else ()
         for service in (*self._coordinators, *moved):
             service.futile_starts = 0
@@ -362,7 +394,7 @@ class Supervisor(ABC):
         self._job = self._job or status.job
 
     def _start(self, service: Service) -> None:
-        if not self._end.done():
+        if not (self._end.done() or (service.role == "coordinator" and service.is_dismissed)):
             command = self.commands.agent if service.role == "agent" else self.commands.coordinator
             on_exit = partial(self._exited, service)
             service.pid = self._processes.start(command(service.number), on_exit)
@@ -374,10 +406,13 @@ class Supervisor(ABC):
         if service.role == "agent" and code == UNWELCOME:
             self.turned_away(service)
         elif service.role == "agent" and code >= 0 and code != Exit.BUG:
-            service.is_dismissed = code == DISMISSED
+            service.is_dismissed = code in (DISMISSED, DRAINED)
+            self.is_going |= code == DRAINED
             service.unexplained = 0 if service.is_dismissed else code
             service.has_stopped |= code == Exit.STOPPED
-        elif not self._end.done():
+        elif service.role == "coordinator" and service.number not in self.commands.coordinators:
+            service.is_dismissed = True  # A spare that fails ends no run. The leader finds another.
+        elif not (self._end.done() or (service.role == "coordinator" and service.is_dismissed)):
             self.restart(service, code)
 
     def turned_away(self, agent: Service) -> None:

@@ -77,7 +77,7 @@ class Succession:
         self, seats: Seats, leader: str, offers: Mapping[str, Offer]
     ) -> tuple[str, str] | None:
         """A seat that shares its host or its zone goes where it has fewer neighbours."""
-        for old in sorted(reversed(seats.addresses), key=lambda x: x == leader):
+        for old in sorted(seats.addresses, key=lambda x: x != leader)[::-1]:
             crowds = _crowds(seats, old, offers)
             move = self._best(seats, old, offers, most=0)
             if move and crowds[host_in(move[1])] < crowds[host_in(old)]:

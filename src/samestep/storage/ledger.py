@@ -250,6 +250,14 @@ def retire(folder: Path) -> Path:
         os.close(lock)
 
 
+def forget_seats(folder: Path, coordinators: int) -> None:
+    """Lets a ledger that is not in use begin anew with the list that it is given."""
+    if read_log(folder).seats:
+        with closing(Ledger(folder, coordinators=coordinators)) as ledger:
+            outline = msgspec.structs.replace(ledger.outline, proposal=None)
+            ledger.write([Write(ledger.promised, outline, False)])
+
+
 def _set_aside(folder: Path, prefix: str) -> Path:
     aside = Path(tempfile.mkdtemp(prefix=prefix, dir=folder))
     # The database goes first: SQLite discards a log that it finds beside an empty one.

@@ -70,7 +70,7 @@ class RollbackGuard:
         """Compares the note with what the disk holds.
 
         Sets `vouches` if the disk is not behind it. A note that was made among other coordinators
-        says nothing, since these may have gone on without this address, unless it has kept its seat.
+        says nothing unless it has kept its seat since: they may have gone on without this address.
         """
         self._database_id, self.seats = database_id, seats
         self._ledger_folder = os.fsencode(folder.resolve())

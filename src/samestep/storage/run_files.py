@@ -23,6 +23,7 @@ import msgspec
 from samestep.core import entries
 from samestep.core.errors import DataError, UsageError
 from samestep.core.os_text import as_given
+from samestep.core.seats import Seats
 from samestep.protocol.consensus.lineage import digests_of
 from samestep.protocol.history import History
 from samestep.storage.archive import Archive
@@ -48,6 +49,8 @@ class Note(msgspec.Struct):
     inode: int | None = None  # Of the folder in which `coordinators` were noted.
     successors: list[str] = []  # The coordinators with which the job has left the ledgers here.
     ended_with: int = 0  # How many entries the leader had when it last told this host of a halt.
+    seats: Seats | None = None  # The coordinators that `launch` last knew, if some were replaced,
+    hosts: int = 0  # and a digest of the --hosts that it had.
 
     def with_paths(self, convert: Callable[[str], str]) -> "Note":
         paths = {key: getattr(self, key) for key in ("secret_file", "checkpoint_dir", "home")}

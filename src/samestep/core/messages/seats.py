@@ -1,4 +1,4 @@
-"""What is said about the coordinators' seats. A coordinator also sends `Seats`, when they change."""
+"""Messages about coordinators' seats. A coordinator also sends `Seats`, when they change."""
 
 from samestep.core.entries import Record
 

@@ -10,6 +10,7 @@ from msgspec import Struct
 from samestep.core.entries import Record
 from samestep.core.errors import Exit
 from samestep.core.os_text import storable
+from samestep.core.seats import Seats
 
 State = Literal["waiting", "running", "replaying", "finished", "stopped", "failed", "interrupted"]
 
@@ -133,8 +134,9 @@ class StatusRequest(Record, frozen=True, tag=True):
 class Presence(Record, frozen=True, tag=True):
     serial: int
     coordinator: CoordinatorStatus
-    peers: tuple[str, ...] = ()  # The addresses of all its job's coordinators, sorted.
+    seats: Seats
     leads: bool = False  # It may be too busy with the shared folder to report.
+    absent: tuple[str, ...] = ()  # From a leader: those of the first list whose hosts are gone.
 
 
 class Report(Record, frozen=True, tag=True):

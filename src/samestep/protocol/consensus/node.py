@@ -136,7 +136,7 @@ class Node:
             self._announce()
 
     def replace(self, old: str, new: str) -> str:
-        """Begins to give one's seat to the other, or returns why not yet. It may come to nothing."""
+        """Begins to give one's seat to the other, or returns why not yet. It may lapse."""
         peers, role = self.peers, self.role
         assert old in peers.coordinators and new not in peers.coordinators
         if not (self.leading and isinstance(role, LogLeader) and role.reported is not None):
