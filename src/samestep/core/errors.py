@@ -46,7 +46,8 @@ UNWELCOME = 81  # A launcher's agent then exits with this, since the job has not
 DISMISSAL = "the job was resized, and this machine left it"
 DISMISSED = 80
 """A launcher's agent then exits with this in place of 0, which would say that the job is over."""
-DRAINED = 81  # Likewise, after `samestep drain`. Its host then gives up its coordinators too.
+DRAINED = 82
+"""Likewise after `samestep drain`. Its host then gives up its coordinators too."""
 
 
 @contextmanager

@@ -144,7 +144,7 @@ class RunFolder(RunFiles):
         self._write(msgspec.structs.replace(self.note(), seats=seats, hosts=hosts))
 
     def follow_seats(self, now: list[str], secret_file: str | None, *, is_current: bool) -> None:
-        """Records that a running job has these coordinators, and if it has left the ledgers here."""
+        """Records that a running job has these coordinators, and if it has left those here."""
         self.publish(Note(now, secret_file, launched=True))
         successors = [] if is_current else now
         self._write(msgspec.structs.replace(self.note(), elected=now, successors=successors))
