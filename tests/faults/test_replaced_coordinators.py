@@ -176,7 +176,8 @@ def test_launch_replaces_every_lost_host_and_resumes_with_the_same_command(make,
     job.launch(1)  # It knows nothing but three addresses that have no seat.
     job.status(lambda now: len(now.agents) == 4)
     for host in 1, 4:
-        assert Target.of_run(job.folder / f"agent-{host}").status(PATIENCE_S).run_is_open
+        shown = command("status", "--dir", job.folder / f"agent-{host}", "--timeout", PATIENCE_S)
+        assert all(f"{job.host(each)}:" in shown.stdout for each in seats), shown
     job.stop()
     assert [job.code(host) for host in (1, 4, 5, 6)] == [Exit.STOPPED] * 4
     steps = Target.of_run(job.folder / "agent-4").status().committed_steps
