@@ -186,7 +186,7 @@ class OneMachine(Supervisor):
         if not self._has_started:
             self.start_agent(self._place)
         elif not self.agents and not self.commands.coordinators:
-            self.finish(RunResult(Exit.FINISHED, DISMISSAL))
+            self.finish(RunResult(Exit.FINISHED, DEPARTURE if self.is_going else DISMISSAL))
 
     def leave(self, status: Status | None) -> None:
         """The leader decides when the agent goes. A seat that none takes serves out the notice."""
@@ -220,7 +220,7 @@ class OneMachine(Supervisor):
             # stopping, it has lost its connections, or its agent is down or has yet to be seen.
             settled = all(agent.pid and agent.agent_id for agent in self.agents.values())
             quiet = settled and self.client.connected and not self.stopping
-            if self.commands.coordinators or not quiet:
+            if self.commands.coordinators or not (quiet and self.agents):
                 return
             if time.monotonic() > ping_at:  # A link that has fallen silent still counts as up.
                 if not await self.client.is_led(_PING_S):
