@@ -79,3 +79,16 @@ See `named-evaluations.md`.
 | `test_two_functions_that_differ_only_in_later_parts_are_stopped` | It was an expected failure that wanted each rank's own sums. It wants the refusal, as for functions that differ in every part |
 | `test_evaluation_scheduler.py` | Its workers give no sample. The ranks that must be refused differ in one task only. Three tests that forbid any computing after a new leader now use functions that read the same, since a match that was not yet stored costs a pass where it cost a sample. Unlike functions must still get the stored sums |
 | `activation_hooks` in `test_programs.py` | `batches` is named too, and what it prints after a resume is now compared |
+
+## The restore when the loop begins
+
+[The state is restored later](restoring-when-the-loop-begins.md), and so is that of the stand-in job in `tests/state/test_restored_data.py`.
+
+| Test | Change |
+| --- | --- |
+| `test_what_is_read_from_the_state_after_join_has_its_first_value` | It no longer asks that a copied worker's first values differ, since they do not. `test_what_comes_from_other_first_weights_is_named` has the case in which they do |
+| `test_what_belongs_to_a_process_is_left_to_it`, and the one on a teacher | A checkpoint has a few bytes on the preamble, so they ask that no name is carried. The first reads the first state |
+| A copy of zeros, and a first value from the size | They were refused, and must now give the right values |
+| `tests/open/test_late_data.py` | It passes, and has moved to `tests/interface/test_carried_data.py` |
+| `test_a_generator_that_is_first_used_at_the_step_of_a_kill` | The donor's search now sees that generator before any doubt arises. A hidden one must still lead to the trial, and both must give the unbroken result |
+| `reference_model` in `tests/programs` | It must now carry nothing |

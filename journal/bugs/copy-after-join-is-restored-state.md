@@ -1,4 +1,4 @@
-# A value that is read from the state after `join` is the restored one (fixed in part)
+# A value that is read from the state after `join` is the restored one (fixed)
 
 **Found by** an independent test of ordinary programs.
 
@@ -44,4 +44,9 @@ a lambda, a function that sets a global, `setdefault`, `setattr` and a text. The
 
 Restoring the state when the loop begins, and not in `join`, was tried in that file's stand-in job, with no reader of source and no search for copies. All seven, the `eval` and the 17 of `FIRST_VALUES`
 then resumed rightly. The objection to it above has lapsed, since counts are now restored too. But `join` is documented to return with the restored state, and a program
-that evaluates or exports before its loop, or has no loop, would silently get the first weights. So it was not adopted.
+that evaluates or exports before its loop, or has no loop, would silently get the first weights. So it was not adopted then.
+
+## The fix
+
+That way was [adopted after all](../restoring-when-the-loop-begins.md), with a refusal for a program that has no loop. Both earlier fixes are deleted, and the
+expected failures pass, as `ROUNDABOUT`. That entry says what is refused, and what is not seen, if workers build different first states.

@@ -11,3 +11,17 @@ rank should get a departed one's rows.
 **Mended beside it.** A job of one that resumed on more workers gave each a copy of the rows that its step function had collected. Such a list now stays with its rank.
 
 **Test.** `test_no_job_ends_without_the_rows_that_a_rank_has_collected` is expected to fail.
+
+## Ways that were weighed, and not built
+
+Such data can reach three things. Through the step function, the job goes back to a checkpoint. Through a pass, the ranks' states part and the job stops. What is left is the
+program's own output, and there a list that is only printed looks just like one that is the job's product.
+
+| Way | Why not |
+| --- | --- |
+| Go back when the lost rank had data that no other has | It mends a kill, and a pool's logging script would pay a replay whenever rank 0 goes. It does not mend a shrink |
+| Copy the donor's list if all ranks have the same | It mends a list of losses that every rank keeps, and not the case above |
+| Refuse at the loop's end | Every script that plots its losses would fail after its last step |
+| Give a departed rank's rows to another | For `rank == world_size - 1` they belong before the new last rank's, and for rows by record they belong anywhere. The data does not say which |
+
+So a shrink needs a statement by the user, such as a name for what the job must not lose. `state` and `job.on_metrics` are such statements. A kill alone can be mended, at the price above.

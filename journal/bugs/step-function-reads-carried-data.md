@@ -1,4 +1,4 @@
-# A new worker's step function read carried data that had begun afresh (fixed in part)
+# A new worker's step function read carried data that had begun afresh (fixed)
 
 **Found by** an independent test on real processes. 0.4.0 has it too.
 
@@ -17,8 +17,21 @@ checkpoint, as a copy after `join` already did, and `balance` covers for nobody.
 | Give the new worker its donor's data | Not built. It is wrong for a rank's own |
 | Go back for all that the step function reaches | Chosen, less what had changed before the first pass. That is the function's own cache or rows, on which its results may not depend |
 
-**What is left.** A fault can come between the data's first change and the next search. A count that first changed at step 68, with a kill at 69, gave 106.5 for 107.
+**What was left.** A fault can come between the data's first change and the next search. A count that first changed at step 68, with a kill at 69, gave 106.5 for 107.
 Putting the finding into the proof was tried, and failed: the witness had ended its step, with no search, before the fault was known. The leader would have to go back when it first
 hears of such data, if a worker began after the search before that. By reasoning, the walk also misses a library's callbacks, and a name that is computed.
 
-**Tests.** The three with `step_function` in their names, in `tests/interface/test_carried_data.py`. `tests/open/test_late_data.py` is expected to fail.
+**Tests.** The three with `step_function` in their names, in `tests/interface/test_carried_data.py`.
+
+## The second fix
+
+The donor searches as it copies its state, and says whether the copy is enough. If it is not, its agent gives it to no new worker, machine or follower, and the job goes back to a
+checkpoint, as after a failed pass. So no step is computed without the data, and no search has to come in time. The count of step 68 now gives 107. One that acts
+at once gives 131: `test_a_worker_that_is_replaced_between_two_searches_has_the_data`.
+
+Going back when the leader first hears of the data was dropped unbuilt, since steps may have been committed with wrong bits by then. A first version withheld every
+copy, and looped for ever: a small job's checkpoint is such a copy too.
+
+**Limits.** A change that only the lost rank made, since its last search, died with it, and nothing else ever knew of it. Only a search after every pass would see that.
+A job with `state=None` has no checkpoint to go back to before the ledger names its data, and is as before. Data that the step function changed before the first pass
+counts as its own cache from then on. Reach is still judged by names, so a meter that the step function can reach turns covering off, whether or not it acts.

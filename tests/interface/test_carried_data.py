@@ -107,6 +107,50 @@ def test_a_replaced_worker_computes_with_the_first_copy_of_the_state(shell):
     assert result(run(shell, "--keep-every", 2, workers=3)) == 26
 
 
+def with_preamble(shell, preamble):
+    edit(shell, "for step, total in", f"{preamble}\n    for step, total in")
+
+
+BY_RANK = "state['w'] += 2 + int(os.environ['RANK'])"
+KILL = "if (n, job.rank) == (5, 1): die_once()"
+
+
+@pytest.mark.parametrize("before", ["state['w'] += 2", BY_RANK])
+def test_a_preamble_costs_a_fault_no_replay_if_it_comes_out_alike(shell, before):
+    write(shell, before=before, loop=PASSES + KILL + "\nif n == 9: state['w'] += base")
+    own = "job.rank + 0.5" if before != BY_RANK else "0.5"
+    with_preamble(shell, f"base = 100.0 if state['w'][0] < 6 else 0.0; own = np.full(2, {own})")
+    done = run(shell, workers=3)
+    assert (result(done), done.out.count("pass 4")) == (114, 3)
+
+
+def test_a_copy_of_first_weights_that_a_new_worker_cannot_build_is_refused_by_name(shell):
+    write(shell, before=BY_RANK, loop=KILL + "\nif n == 9: state['w'] += first")
+    with_preamble(shell, "first = state['w'] * 50")
+    assert "gave `first` other values" in run(shell, "--keep-every", 2, workers=3, code=2).err
+    edit(shell, " + int(os.environ['RANK'])", "")
+    assert result(run(shell, workers=3)) == 114
+
+
+def test_a_program_that_begins_no_loop_is_refused(shell):
+    write(shell)
+    edit(
+        shell, "in job.map_reduce(gradient)", "in () if job.restarted else job.map_reduce(gradient)"
+    )
+    run(shell)
+    assert "saw only the job's first state" in run(shell, code=2).err
+
+
+@pytest.mark.parametrize("acts_from", [2, 50])
+def test_a_worker_that_is_replaced_between_two_searches_has_the_data(shell, acts_from):
+    before = (
+        f"count = 0; gradient = lambda part: {{'g': np.ones(2) * (1 + (count >= {acts_from}))}}"
+    )
+    loop = "if n >= 68: count += 2\nif (n, job.rank) == (69, 1): die_once()"
+    write(shell, before=before, loop=loop, steps=100)
+    assert result(run(shell, workers=3)) == {2: 131, 50: 107}[acts_from]
+
+
 def test_a_fork_gets_its_parents_data(shell):
     write(shell, before="count = 0", loop=COUNT)
     run(shell, "--keep-every", 4)

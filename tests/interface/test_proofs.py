@@ -45,14 +45,17 @@ def test_hidden_state_fails_the_self_test_and_running_again_gives_no_other_model
 
 
 @slow
-def test_a_generator_that_is_first_used_at_the_step_of_a_kill(shell):
-    before = """
-        rng = np.random.default_rng(0)
-        gradient = lambda part: {"g": np.ones(2) * (rng.random() if state["w"][0] >= 6 else 1)}
+@pytest.mark.parametrize("is_hidden", [False, True])
+def test_a_generator_that_is_first_used_at_the_step_of_a_kill(shell, is_hidden):
+    before = f"""
+        import types; x = types.SimpleNamespace(samestep_scratch={is_hidden})
+        x.rng = np.random.default_rng(0)
+        draw = lambda: x.rng.random() if state["w"][0] >= 6 else 1
+        gradient = lambda part: {{"g": np.ones(2) * draw()}}
     """
     write(shell, before=before, loop="if (n, job.rank) == (5, 1): die_once()")
     struck = run(shell, workers=4)
-    assert "in doubt" in struck.err
+    assert "in doubt" in struck.err or not is_hidden  # The donor may see that it has been used.
     assert result(struck) == result(run(shell, workers=4, folder="unbroken"))
 
 

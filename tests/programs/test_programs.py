@@ -37,8 +37,6 @@ CARRIED = {  # What the job names. No other program is warned at.
     "own_checkpoints": "args.best",
     "progress_bar": "the count in enumerate()",
     "recurrent": "model.last, model.mask",
-    "reference_model": "base, reference.0.bias, reference.0.weight, reference.3.bias, "
-    "reference.3.weight, what it copied from state after join",
     "timers": "timers.seconds",
     "torch_by_hand": "running",
     "trainer_class": "the count in enumerate()",

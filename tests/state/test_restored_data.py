@@ -14,10 +14,10 @@ import msgspec
 import numpy as np
 import pytest
 
-from samestep.core.carried import ALL_STEPS, READ
+from samestep.core.carried import ALL_STEPS, MADE, READ
 from samestep.core.errors import DataError
-from samestep.state.outside.after_join import AfterJoin
 from samestep.state.outside.carried import Carried
+from samestep.state.outside.preamble import Preamble
 from samestep.state.state import State
 from samestep.worker.function_digests import reached_by
 
@@ -42,15 +42,16 @@ class Job:
     def __init__(self, values):
         self.state, self.first_step, self.rank = State(values), run.first, run.rank
         self.restarted, self.world_size = run.first > 0, run.size
-        if run.snapshot is not None:
-            self.state.restore(run.snapshot)
-        self.joined = AfterJoin(values)
+        self.preamble = Preamble(values, saw_first_state=not run.unseeded)
 
     def steps(self):
         values = self.state.values
-        place = dict(rank=run.rank, size=run.size, step=run.first, program=run.program)
+        self.preamble.end()
+        if run.snapshot is not None:
+            self.state.restore(run.snapshot)
+        place = dict(rank=run.rank, step=run.first, program=run.program)
         place["reads"] = lambda: reached_by(self.function)
-        run.carried = Carried(values, run.saved, joined=self.joined, **place)
+        run.carried = Carried(values, run.saved, preamble=self.preamble, **place)
         for run.step in range(run.first, 9):
             run.carried.look(surely=True)
             run.data[run.step] = run.carried.save()
@@ -84,11 +85,11 @@ class Program:
 
     def run(self, parent=None, first=0, *, saved=None, rank=0, size=1, **names):
         run = SimpleNamespace(first=first, rank=rank, size=size, seen={}, data={}, states={})
-        run.program = hash(self._path.read_text())
+        run.program, run.unseeded = hash(self._path.read_text()), names.pop("unseeded", False)
         run.samestep_scratch, run.snapshot = True, parent and parent.states[first]
         run.saved = ([parent.data[first]] if parent else []) if saved is None else saved
         ours = {"__name__": "samestep.stand_in", "run": run, "np": np}
-        ours |= {each.__name__: each for each in (State, AfterJoin, Carried, reached_by)}
+        ours |= {each.__name__: each for each in (State, Preamble, Carried, reached_by)}
         exec(compile(JOB, "<job>", "exec"), ours)
         names |= {"join": ours.pop("Job"), "see": ours["see"]}
         del ours
@@ -313,6 +314,11 @@ LOOPS = {
         "n in job.steps()",
         "a, k = job.first_step, 0",
     ),
+    "added to an object's first step": (
+        "see(t.start + i)",
+        "i, n in enumerate(job.steps())",
+        "class T:\n  def __init__(self, at): self.start = at\nt = T(job.first_step)",
+    ),
     "added to the state's": ("see(a + i)", "i, n in enumerate(job.steps())", "a = state['w'][0]"),
     "islice": ("see(n)", "n in itertools.islice(job.steps(), 7)"),
     "islice of the rest": ("see(n)", "n in itertools.islice(job.steps(), 7 - job.first_step)"),
@@ -395,21 +401,17 @@ FIRST_VALUES = {
 def test_what_is_read_from_the_state_after_join_has_its_first_value(program, case):
     joined, shown = FIRST_VALUES[case]
     program.write(SCHEDULE, f"see(n, {shown})", joined=joined).assert_resumes()
-    unbroken = program.run()
-    restored, copied = (program.run(unbroken, 3, saved=saved) for saved in (None, []))
-    assert restored.carried.first_digest == unbroken.carried.first_digest
-    assert copied.carried.first_digest != unbroken.carried.first_digest
 
 
 def test_what_belongs_to_a_process_is_left_to_it(program):
     joined = """
         first, mode = job.first_step, "a" if job.restarted else "w"
-        mine = state["w"][0] * job.restarted
+        mine = state["lr"] * job.first_step
         every, size, w = EVERY, state["w"].shape[0], state["w"]
     """
     program.write("", "see(first, mode, float(mine), every, size, w is state['w'])", joined=joined)
     unbroken = program.run(EVERY=1)
-    assert unbroken.data[3] == b""
+    assert not unbroken.carried.names
     assert program.run(unbroken, 3, EVERY=2).seen[3] == ["(3, 'a', 3.0, 2, 3, True)"]
 
 
@@ -504,15 +506,47 @@ def test_a_copy_of_the_model_after_join_has_the_first_weights(program, case):
     program.assert_resumes()
 
 
-def test_a_copy_from_before_join_and_a_teacher_are_not_saved(program):
+def test_copies_and_a_teacher_are_not_saved(program):
     pytest.importorskip("torch")
     before, inside = LAYER + "ref = copy.deepcopy(model)", "see(ref.weight, teacher.weight)"
-    assert program.write(before, inside, joined="teacher = Layer()").run().data[3] == b""
+    joined = "teacher = torch.nn.Linear(99, 99); later = copy.deepcopy(model)"
+    unbroken = program.write(before, inside, joined=joined).run()
+    assert not unbroken.carried.names and len(unbroken.data[3]) < 1000
 
 
-def test_a_copy_that_shows_only_at_the_resume_is_lost(program):
-    program.write("x = np.zeros(3)", "see(x)", joined="np.copyto(x, state['w'])")
-    assert program.run(program.run(), 3).carried.lost == {"x": ALL_STEPS}
+def test_a_copy_of_zeros_stays_zeros(program):
+    program.write(
+        "x = np.zeros(3)", "see(n, x)", joined="np.copyto(x, state['w'])"
+    ).assert_resumes()
+
+
+FROM_WEIGHTS = {
+    "a copy": ("", "x = state['w'].copy()"),
+    "into an earlier array": ("x = np.zeros(3)", "np.copyto(x, state['w'])"),
+    "a mask": ("", "x = state['w'] > 1.5"),
+    "a norm": ("", "x = float(np.linalg.norm(state['w']))"),
+    "in an object": (METER, "x = Meter(state['w'].sum())"),
+}
+
+
+@pytest.mark.parametrize("case", FROM_WEIGHTS)
+def test_what_comes_from_other_first_weights_is_named(program, case):
+    before, joined = FROM_WEIGHTS[case]
+    program.write(f"{before}\nstate['w'] += FIRST", "see(x)", joined=joined)
+    unbroken = program.run(FIRST=1)
+    assert program.run(unbroken, 3, unseeded=True, FIRST=2).carried.lost == {MADE + "x": ALL_STEPS}
+    assert not program.run(unbroken, 3, unseeded=True, FIRST=1).carried.lost
+
+
+def test_other_first_weights_do_no_harm_to_an_ordinary_preamble(program):
+    joined = """
+        began, total, best, first = time.time(), 0.0, state["w"].copy(), job.first_step
+        took = random.random(); print(took)
+        last = float(state["w"][0])
+    """
+    inside = "total += 0.5; best[:] = n; see(began > 0, total, best, last, first); last = n"
+    program.write("state['w'] += FIRST; noise = np.random.rand(3)", inside, joined=joined)
+    assert not program.run(program.run(FIRST=1), 3, unseeded=True, FIRST=2).carried.lost
 
 
 def test_a_trainer_that_no_variable_names_has_its_first_values(program):
@@ -521,13 +555,12 @@ def test_a_trainer_that_no_variable_names_has_its_first_values(program):
     program.write(before, "pass", "_ in ()", "T(state, 0).fit()").assert_resumes()
 
 
-@pytest.mark.xfail(strict=True, reason="copy-after-join-is-restored-state")
 def test_a_number_that_is_read_by_code_with_no_source_has_its_first_value(program):
     before = "rate = eval('lambda: values[\"lr\"]', {'values': state})"
     program.write(before, "see(n, x)", joined="x = rate()").assert_resumes()
 
 
-UNFOLLOWED = {
+ROUNDABOUT = {
     "a branch": ("", "x = 1\nif state['lr'] < 1: x = 2"),
     "a property": ("class A: lr = property(lambda self: state['lr'])\na = A()", "x = a.lr"),
     "a lambda": ("f = lambda: state['lr']", "x = f()"),
@@ -538,10 +571,9 @@ UNFOLLOWED = {
 }
 
 
-@pytest.mark.xfail(strict=True, reason="copy-after-join-is-restored-state")
-@pytest.mark.parametrize("case", UNFOLLOWED)
+@pytest.mark.parametrize("case", ROUNDABOUT)
 def test_a_value_that_is_read_in_a_roundabout_way_has_its_first_value(program, case):
-    before, joined = UNFOLLOWED[case]
+    before, joined = ROUNDABOUT[case]
     program.write(before, "see(n, x)", joined=joined).assert_resumes()
 
 
@@ -626,9 +658,10 @@ def test_data_that_is_renamed_is_lost_and_survives_any_other_edit(program, befor
     assert program.write(*renamed).run(unbroken, 3).carried.lost
 
 
-def test_a_first_value_that_also_comes_from_the_size_is_lost_at_another_size(program):
+def test_a_first_value_that_also_comes_from_the_size_follows_it(program):
     program.write("", "see(n, x)", joined="x = state['lr'] * job.world_size").assert_resumes()
-    assert program.run(program.run(), 3, size=2).carried.lost == {"x": ALL_STEPS}
+    resized = program.run(program.run(), 3, size=2)
+    assert (resized.seen[3], resized.carried.lost) == (["(3, 2.0)"], {})
 
 
 @pytest.mark.parametrize("changes_at", [1, 2])

@@ -24,3 +24,4 @@ class Past(Record, frozen=True):
     tidy_from: int = 0
     first_file: FirstFile = FirstFile.CURRENT
     compared: int = 0  # The last step whose state the ledger has. See `state.twins`.
+    first_state: int = 0  # The digest that it has of the state of step 0.

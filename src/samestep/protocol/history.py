@@ -191,7 +191,7 @@ class History:
     @property
     def past(self) -> Past:
         first_file = FirstFile.written_by(self.origin_start)
-        return Past(self.checks.tidy_from, first_file, self.checks.step)
+        return Past(self.checks.tidy_from, first_file, self.checks.step, self.checks.first)
 
     def objection(self, start: Start) -> str:
         """Why the job may not go on with these arguments of `join`. Empty if it may.

@@ -20,6 +20,7 @@ class StateChecks:
     def __init__(self) -> None:
         self.step = 0  # The last step on entering which the whole state was recorded,
         self.last: StateCheck | None = None  # and what was recorded.
+        self.first = 0  # The digest of the state of step 0.
         # The latest step from which a replay can be compared with the ledger both on a step's
         # results and on the whole state that follows them.
         self.provable = 0
@@ -55,6 +56,8 @@ class StateChecks:
         `is_judged` is false up to version 0.3, which also named timers.
         """
         self._note_carried(step, state, is_judged=is_judged)
+        if step == 0:
+            self.first = state.digest
         if self._nan_names is None:
             # NaNs that the first state has are taken to be on purpose.
             self._nan_names = set(state.nans)

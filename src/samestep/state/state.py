@@ -207,6 +207,7 @@ class State:
                     f"state {name!r} is {ours} in this program, but was {saved} when the job "
                     "began; give every rank and every restart the same state, or start a new run"
                 )
+        self._lookups = None  # The snapshot's entries keep their order.
         behind: set[int] | None = None
         if is_older:
             behind = older.left_behind(record, self._identities.first)

@@ -78,13 +78,16 @@ def train(
             yield
         body.shards.end_pass()
 
-    if shard:
+    def sharded_steps() -> _Steps:
+        job._loop.arrive()  # A restore needs the optimizer's own `state`.
         state = session().state
         assert state is not None
         body.shards = ShardedOptimizer(model, optimizer, state, limit, copies)
         job.shard(body.shards.sharded)
+        yield from _steps(loop, sharded_update)
+
     loop = job.steps(body, prepare=prepare, preparers=preparers)
-    return _steps(loop, sharded_update if shard else update)
+    return sharded_steps() if shard else _steps(loop, update)
 
 
 @one_loop

@@ -16,7 +16,6 @@ from samestep.data.feed import Feed
 from samestep.data.manifest import Manifest
 from samestep.data.phases import PhaseList, Phases, as_manifest, as_phases
 from samestep.device import cuda
-from samestep.state.checkpoint_file import carried_in
 from samestep.state.setup import plain_values, setup_digests
 from samestep.state.state import State
 from samestep.transport.memory import check_mappings
@@ -50,7 +49,7 @@ def join(
     slots: int | None = None,
     balance: bool = False,
 ) -> "Job":
-    """Joins the job, and returns once `state` has been restored, in place, to the current step's.
+    """Joins the job, and returns with its first `state`. The loop first restores that in place.
 
     `manifest` may be a list of `(first_step, manifest)`, to change the data as training goes on.
     The job ends after `epochs` or `steps`, whichever comes first, or after one epoch. With `slots`
@@ -131,15 +130,9 @@ class Job:
         """The step at which this process's loop begins."""
         self.restarted = admit.step > 0 or admit.replayed
         """Whether the job had committed steps before this process joined it."""
-        if snapshot is not None:
-            state.restore(snapshot)
-        state.admitted(admit.step, admit.past)
-        if snapshot is None:
-            link.give_initial_state()
         program = digest_of((start.command, sorted(own_files().reached.items())))
         self._evaluator = Evaluator(link, state, order.seed, program=program)
-        saved = () if snapshot is None else carried_in(snapshot)
-        self._loop = Loop(link, admit, order, feed, state, self._evaluator, start.limit, saved)
+        self._loop = Loop(link, admit, order, feed, state, self._evaluator, start.limit, snapshot)
         self._end = LoopEnd(link, self._loop)
 
     @property

@@ -7,7 +7,7 @@ that the program runs for a step that it was given is the loop's *pass* for that
 
 import os
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from typing import Any, TypeVar
 
@@ -21,9 +21,11 @@ from samestep.core.messages.workers import Admit, Go, Left, PassFailed
 from samestep.core.order.order import Order
 from samestep.core.reduce.work import Work
 from samestep.data.feed import Feed
+from samestep.state.checkpoint_file import carried_in
 from samestep.state.contents import parts
 from samestep.state.generators import mark_system_entropy
 from samestep.state.state import State
+from samestep.transport.memory import Bytes
 from samestep.worker.body.run import BodyRun
 from samestep.worker.body.stand_in import OutOfReach, StandIn
 from samestep.worker.delivery import Callback, Deliverer
@@ -58,17 +60,25 @@ class Loop:
         state: State,
         evaluator: Evaluator,
         limit: int,
-        saved: Sequence[bytes | None],
+        snapshot: Bytes | None,
     ) -> None:
-        """`saved` has each rank's carried bytes, if the state came from a file that has any."""
+        """`snapshot` came with `admit`. Unless it is of step 0, it waits for the loop to begin."""
         self.rank, self.world_size = admit.rank, admit.world_size
-        self.self_check = SelfCheck(state)
+        self._saved = [] if snapshot is None else carried_in(snapshot)
+        self._snapshot, self._past = snapshot if admit.step else None, admit.past
+        if snapshot is not None and not admit.step:
+            state.restore(snapshot)
+        state.admitted(0 if self._snapshot is not None else admit.step, admit.past)
+        if snapshot is None:
+            session.give_initial_state()
+        self.self_check = SelfCheck(state, admit.past.first_state if admit.step else None)
+        self._has_arrived = False
         self.in_pass = False
         self.over = False  # The job has ended, or this worker waits for that.
         self.failure: BaseException | None = None  # Why this worker can never end the job.
         self._session, self._order, self._feed, self._state = session, order, feed, state
         self._evaluator, self._step, self._limit = evaluator, admit.step, limit
-        self._begun, self._saved, self._first_machines = False, saved, admit.machines
+        self._begun, self._first_machines = False, admit.machines
         self._preparers: Preparers | None = None
         self._sharded: Link | None = None
         self._resumed_at, session.waited_s = time.perf_counter(), 0.0
@@ -94,9 +104,28 @@ class Loop:
         link.weights.require_saved(self._state.values)
         self._sharded = link
 
+    def arrive(self) -> None:
+        """Brings the state to the loop's first step. Call it when the program asks for that step.
+
+        Until then the program sees the job's first state, and so computes what it did in every run.
+        """
+        if self._has_arrived:
+            return
+        self._has_arrived, snapshot, self._snapshot = True, self._snapshot, None
+        try:
+            self.self_check.end_preamble()
+            if snapshot is not None:
+                self._state.restore(snapshot)
+                self._state.admitted(self._step, self._past)
+                self.self_check.look()
+        except Exception as error:
+            self.failure = error
+            raise
+
     def steps(
         self, body: Body, collect: Callable[[Any, BodyRun], Value], preparers: Preparers | None
     ) -> Iterator[tuple[Step, Value]]:
+        self.arrive()
         for found in (part.get() for part in parts(self._state.values)):
             if isinstance(found, Sharded):
                 self.shard(found)
@@ -104,12 +133,11 @@ class Loop:
         try:
             if preparers:
                 preparers.start()
-            why = "Every restart runs it again"
-            self.self_check.require_unchanged("the code between `join` and the loop", why)
             self.self_check.begin_loop(self._saved, self.rank, self._step)
             self._state.begin_loop()  # Its guard must not take that restore for training.
-            self._saved, self._session.carried_bytes = (), self.self_check.carried_bytes
+            self._saved, self._session.carried_bytes = [], self.self_check.carried_bytes
             self._session.links = self.self_check.links
+            self._session.reads_carried_data = self.self_check.reads_carried_data
             if self._sharded:
                 self._sharded.begin_loop(self._session, self._order.seed, self._first_machines)
             while not self.over:
@@ -132,6 +160,12 @@ class Loop:
         self.over = True
         self.self_check.leave_loop()
         try:
+            if self._snapshot is not None:
+                raise UsageError(
+                    "the program never asked its loop for a step, so it saw only the job's first "
+                    f"state, and not that of step {self._step}. Go through the loop, even if no "
+                    "step is left. To read a job's state, use `samestep.load_state`"
+                )
             if self.in_pass:
                 self._end_pass()
                 self._evaluator.reached(self._step, in_pass=False)

@@ -9,8 +9,8 @@ from samestep.core.entries import digest_of
 from samestep.core.errors import UsageError
 from samestep.core.messages.agents import Findings
 from samestep.state.digest import StateDigests, changed_names, survey
-from samestep.state.outside.after_join import AfterJoin
 from samestep.state.outside.carried import Carried
+from samestep.state.outside.preamble import Preamble
 from samestep.state.state import State
 from samestep.worker.function_digests import reached_by
 from samestep.worker.metrics import as_metrics, as_text, check_name
@@ -26,9 +26,12 @@ class StateChanged(Exception):
 
 
 class SelfCheck:
-    """Digests the state when that is due. Make it when the state has just been restored."""
+    """Digests the state when that is due. Make it at the end of `join`.
 
-    def __init__(self, state: State) -> None:
+    `first_state` is the ledger's digest of the state of step 0, or None if this is that state.
+    """
+
+    def __init__(self, state: State, first_state: int | None) -> None:
         self._state, self._values = state, state.values
         self._latest = survey(state.values)
         self._is_current = True  # Whether the loop has had no pass since `_latest` was taken.
@@ -36,7 +39,10 @@ class SelfCheck:
         # that call. It is None if this worker did not run the pass.
         self._names: dict[str, StateDigests] | None = None
         self._carried: Carried | None = None
-        self._joined = AfterJoin(state.values)
+        is_first = first_state in (None, digest_of(sorted(self._latest.digests.items())))
+        self._preamble = Preamble(state.values, saw_first_state=is_first)
+        self._is_new = True  # Until its first pass.
+        self._made: dict[str, int] = {}  # See `Findings.preamble`.
         self._lost: dict[str, int] = {}  # See `Findings`. It is reported until a step is committed.
         self.has_callback = False  # See `Findings`.
         self.has_peers = False  # Whether other ranks' states are compared with this one.
@@ -46,8 +52,16 @@ class SelfCheck:
 
     def expect_loop(self, function: object, world_size: int) -> None:
         """`function` is the program's step function."""
-        self._function, self._world_size = function, world_size
-        self.has_peers = world_size > 1
+        self._function, self.has_peers = function, world_size > 1
+
+    def end_preamble(self) -> None:
+        """Call when the program first asks for a step, before its state is restored."""
+        self.require_unchanged(
+            "the code between `join` and the loop", "Every restart runs it again"
+        )
+        self._state.modes.end_preamble()
+        self._preamble.end()
+        self._made = {} if self._preamble.saw_first_state else self._preamble.digests()
 
     def begin_loop(self, saved: Sequence[bytes | None], rank: int, step: int) -> None:
         """`saved` has what each rank's `carried_bytes` gave for the restored checkpoint."""
@@ -55,11 +69,10 @@ class SelfCheck:
             self._values,
             saved,
             rank=rank,
-            size=self._world_size,
             program=digest_of(sorted(own_files().reached.items())),
             reads=partial(reached_by, self._function),
             step=step,
-            joined=self._joined,
+            preamble=self._preamble,
             firsts=self._state.first_values(),
             links=self._state.links,
         )
@@ -76,6 +89,10 @@ class SelfCheck:
         assert self._carried is not None
         self._searched = True
         return self._carried.save()
+
+    def reads_carried_data(self) -> bool:
+        """Whether the step function does. It looks now, since the last pass may have begun that."""
+        return self._carried is not None and self._carried.is_read()
 
     def links(self) -> str:
         assert self._carried is not None
@@ -124,6 +141,8 @@ class SelfCheck:
     def begin_pass(self, step: Step) -> None:
         self._names, self._step, self._searched = {}, step, False
         self._lost = {}
+        if self._is_new:  # From now on it may be another's witness.
+            self._is_new, self._made = False, self._preamble.digests()
         assert self._carried is not None
         self._carried.begin_pass()
         self._state.modes.begin_pass()
@@ -161,7 +180,7 @@ class SelfCheck:
         modes = self._state.modes.digests() if layers and computed() else {}
         found = Findings(
             names=names,
-            first_values=self._carried.first_digest if self._carried else 0,
+            preamble=self._made,
             modes=modes,
             metrics=self._metrics,
             has_callback=self.has_callback,

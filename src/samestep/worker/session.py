@@ -68,6 +68,7 @@ class Session:
         self.state: State | None = None
         self.carried_bytes: Callable[[], bytes] = bytes
         self.links: Callable[[], str] | None = None  # It is set when the loop begins.
+        self.reads_carried_data: Callable[[], bool] = bool
         self._carried_step: int | None = None  # The last for which it has sent them.
         self.waited_s = 0.0
         self.in_body = False  # It stays true if the body raises.
@@ -224,7 +225,8 @@ class Session:
     def _donate(self, step: int) -> None:
         self.donated_step = step
         snapshot = self.snapshot(step)
-        self.queue(Donation(step, block_sizes(snapshot)), snapshot)
+        is_enough = not (step and self.reads_carried_data())
+        self.queue(Donation(step, block_sizes(snapshot), is_enough), snapshot)
         self.flush()  # Send it now. If the job is finishing, no later message would flush it.
 
     def _read(self) -> tuple[ToWorker, Bytes | None]:

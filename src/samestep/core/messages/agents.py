@@ -221,15 +221,15 @@ class Findings(Record, frozen=True):
     saved: tuple[str, ...] = ()  # Like `unsaved`.
     # The carried data that its checkpoint could not give it, each up to some step.
     lost: dict[str, int] = field(default_factory=dict)
-    first_values: int = 0  # A digest of what it read from the state between `join` and its loop.
+    # Digests of what it made between `join` and its loop. See `state.outside.preamble`.
+    preamble: dict[str, int] = field(default_factory=dict)
     has_callback: bool | None = None  # Whether the program has called `job.on_metrics`.
     # Digests of the weights of its `Sharded`. They are compared at every step, and not recorded.
     weights: dict[str, int] = field(default_factory=dict)
 
     def with_work(self, digests: dict[str, int]) -> "Findings":
-        """A copy of a live state gives a worker other first values, so a proof compares those."""
-        key = "(what the program read from `state` between `join` and its loop)"
-        return replace(self, work=digests | {key: self.first_values})
+        """A new worker may have built another first state, so a proof compares what came of it."""
+        return replace(self, work=digests | self.preamble)
 
 
 class Vote(Record, frozen=True, tag=True):

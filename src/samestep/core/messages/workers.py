@@ -157,6 +157,7 @@ class Donation(Record, frozen=True, tag=True):
 
     step: int
     sizes: tuple[int, ...] = ()  # Of its blocks.
+    is_enough: bool = True  # False if the step function reads carried data, which a copy lacks.
 
 
 class Filled(Record, frozen=True, tag=True):

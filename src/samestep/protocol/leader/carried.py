@@ -8,8 +8,8 @@ halts until the user chooses.
 
 from collections.abc import Iterable, Sequence
 
-from samestep.core.carried import COPY, READ, listed
-from samestep.core.entries import Policy, Recover, StateSource
+from samestep.core.carried import MADE, READ, listed
+from samestep.core.entries import Policy, Recover, Start, StateSource
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Findings, Heartbeat, Trust
 from samestep.protocol.halt import MustHalt
@@ -35,8 +35,7 @@ def is_lost(history: History, policy: Policy, start: int, kept: Iterable[Heartbe
 
 def is_needed_by_all(history: History, policy: Policy) -> bool:
     """Whether a worker that got only a live state could contribute other bits, unnoticed."""
-    saved = history.checks.saved
-    return _is_guarded(policy) and (COPY in saved or READ in saved)
+    return _is_guarded(policy) and READ in history.checks.saved
 
 
 def must_go_back(
@@ -59,6 +58,14 @@ def check_restore(history: History, policy: Policy, findings: Findings) -> None:
     # gone on from these, so they lacked nothing, or the user accepted that.
     whole = history.resumed_from - {history.view.start if history.view else 0}
     names = [x for x, step in findings.lost.items() if step > whole_up_to and step not in whole]
+    if (made := [x for x in names if x.startswith(MADE)]) and _is_guarded(policy):
+        raise MustHalt(
+            Exit.USAGE,
+            f"the code between `join` and the loop gave {listed(made)} other values than it did "
+            "before. That code sees the state as this worker has built it, which is not the state "
+            "that the job began with. Build the first state as rank 0 did then, with the same seed "
+            "on every rank. If training does not depend on them, resume with --recover lossy",
+        )
     if names and _is_guarded(policy):
         raise refusal(history, "the checkpoint cannot give it to this program", names)
 
@@ -78,6 +85,14 @@ def _needed(history: History) -> list[str]:
 def _is_guarded(policy: Policy) -> bool:
     """A rerun, as for `samestep replay`, commits nothing and is compared with the ledger."""
     return policy.recover is not Recover.LOSSY and policy.replay_from is None
+
+
+def copy_will_do(start: Start | None, policy: Policy) -> bool:
+    """Whether a new worker may begin without the carried data that its step function reads.
+
+    A job with no state has no checkpoint to go back to, until the ledger names such data.
+    """
+    return not _is_guarded(policy) or bool(start and start.settings.stateless)
 
 
 def check_fork(history: History, policy: Policy) -> None:

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from samestep.core.carried import COPY, READ, listed
+from samestep.core.carried import READ, listed
 from samestep.core.entries import Entry, Policy, Recover, Start, StateSource, Trial, View
 from samestep.core.reduce.spec import spell
 from samestep.protocol.agreement import changes
@@ -39,7 +39,7 @@ def _about_saved(history: History, names: list[str]) -> str:
     words = f"the program carries {listed(names)} from one pass to the next, outside `state`. "
     if names == [READ]:  # The data has been named before.
         words = "the program has data outside `state`. "
-    if {COPY, READ}.isdisjoint(history.checks.saved):
+    if READ not in history.checks.saved:
         return (
             f"{words}Checkpoints hold such data, but a worker that is replaced while others live "
             "begins it afresh"

@@ -23,7 +23,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from enum import Enum, auto
 from itertools import takewhile
 
-from samestep.core.carried import listed
+from samestep.core.carried import MADE, listed
 from samestep.core.entries import Commit, Policy, Restart, StateSource, Trial, View
 from samestep.core.errors import Exit, without_traceback
 from samestep.core.messages.agents import ExitOrder, Heartbeat, Trust
@@ -75,7 +75,8 @@ def evidence_of(work: Mapping[str, int], committed: Mapping[str, int]) -> Eviden
     """What a follower's digests of a slot show. Nothing, if they lack some of the slot's keys."""
     if any(committed.get(key, digest) != digest for key, digest in work.items()):
         return Evidence.DIFFERED
-    return Evidence.REPEATED if work.keys() >= committed.keys() else None
+    is_whole = all(key in work or key.startswith(MADE) for key in committed)
+    return Evidence.REPEATED if is_whole else None
 
 
 # The witness.

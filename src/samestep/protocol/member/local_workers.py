@@ -167,6 +167,11 @@ class LocalWorkers:
             each.drop_errands()
             self.all[each.local_rank] = self._spawn(each.local_rank, each.rank)
 
+    def go_back_for_data(self) -> str:
+        """A copy of the state is not enough for a new worker. Returns that as a trouble."""
+        self.rewind = True
+        return "a new worker would lack data that the step function reads"
+
     def replace_all(self) -> None:
         for worker in list(self.all):
             if worker.step is not None:

@@ -40,6 +40,7 @@ class StateTransfer:
         self._me, self._view, self._step, self._label = me, view, step, Label("state", step)
         self._changed, self._directive = changed, directive
         self._state: Bytes | None = None
+        self._is_enough = True  # See `Donation`. A checkpoint needs the state all the same.
         self._asked = self._is_comparing = self._is_other = self._is_closed = False
         at_start, is_saved = step == view.start, view.source is StateSource.CHECKPOINT
         self._is_from_checkpoint = at_start and is_saved
@@ -92,22 +93,26 @@ class StateTransfer:
             self._local_workers.replace_all()
             self._changed(OTHER_INITIAL_STATE)
             return
+        if not self._is_enough and (newcomers or self._offers):
+            self._changed(self._local_workers.go_back_for_data())
+            return
         for worker in newcomers:
             if admit and worker.start is not None and worker.step is None:
                 self._admit(worker, self._state)
 
-    def donated(self, state: Bytes, sizes: Sequence[int]) -> None:
+    def donated(self, state: Bytes, sizes: Sequence[int], *, is_enough: bool = True) -> None:
         """Takes a worker's snapshot, whose blocks have these sizes."""
         expected = self._view.state_digest
 
         def compared(is_same: bool) -> None:
             self._is_comparing, self._is_other = False, not is_same
-            if is_same and self._offers and not self._is_closed:
+            if is_same and is_enough and self._offers and not self._is_closed:
                 self._swarm.offer(self._label, state, sizes)
             self._obtained(state)
 
         if self._is_from_checkpoint or self._state is not None:  # An earlier view asked for it.
             return
+        self._is_enough = is_enough
         if self._step == self._view.start and expected is not None:
             self._is_comparing = True
             self._port.compute(lambda: self._port.disk.is_saved_as(state, expected), compared)

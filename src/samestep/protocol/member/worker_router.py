@@ -26,6 +26,7 @@ from samestep.core.messages.workers import (
 from samestep.core.reduce.combine import Bytes
 from samestep.protocol.agreement import require_unaltered
 from samestep.protocol.halt import MustHalt
+from samestep.protocol.leader.carried import copy_will_do
 from samestep.protocol.leader.deadlines import LATE_DEADLINES, Wait
 from samestep.protocol.member.context import Context
 from samestep.protocol.member.heartbeats import Heartbeats
@@ -111,10 +112,7 @@ class WorkerRouter:
             case Joined():
                 self._joined(worker, message)
             case Donation():
-                worker.end_donation(message.step)
-                self._steps.supplier.donated(message, data)
-                if context.transfer is not None and message.step == context.step:
-                    context.transfer.donated(data, message.sizes)
+                self._donated(worker, message, data)
             case Filled():
                 worker.owe_shares(-1)
                 context.swarm.filled(message.blocks)
@@ -137,6 +135,17 @@ class WorkerRouter:
                 worker.set_ask(None)
             case Crashing():
                 worker.note_crash(message)
+
+    def _donated(self, worker: Worker, donation: Donation, state: Bytes) -> None:
+        context = self._context
+        worker.end_donation(donation.step)
+        is_enough = donation.is_enough or copy_will_do(worker.start, context.policy)
+        if is_enough:
+            self._steps.supplier.donated(donation, state)
+        elif self._steps.supplier.owes_state:
+            self._heartbeats.abort(self._local_workers.go_back_for_data())
+        if context.transfer is not None and donation.step == context.step:
+            context.transfer.donated(state, donation.sizes, is_enough=is_enough)
 
     def _from_body(
         self, worker: Worker, message: Contribution | Waiting | Done, data: Bytes

@@ -81,14 +81,21 @@ class Modes:
             for name, own in self.changed.items()
         }
 
-    def begin(self) -> None:
-        """Call when the loop begins. Notes each module's mode, and applies restored settings."""
+    def end_preamble(self) -> None:
+        """Notes what the code between `join` and the loop has set. Only the first call counts."""
+        if not self._originals:
+            return
         now = self._read()
         self._note_setting("the code before the loop", self._before_pass, now)
         self._prepared = _changes(self._before_pass, now, but="training")
         for name, module in self._originals.items():
             self._first[name]["training"] = module.training
         self._originals = {}
+
+    def begin(self) -> None:
+        """Call when the loop begins. Applies the restored settings."""
+        self.end_preamble()
+        now = self._read()
         for name, module, _ in self._modules():
             # A rebuilt model may have another module under a name whose settings are unchanged.
             first = self._first.get(name, {}) if self._rebuilt else {}

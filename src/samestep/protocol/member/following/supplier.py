@@ -52,6 +52,10 @@ class Supplier:
         """Whether a worker should get the memory for a copy of its state ready."""
         return not self.expected.isdisjoint(self._context.directive.following)
 
+    @property
+    def owes_state(self) -> bool:
+        return bool(self._askers.get(None))
+
     def begin_view(self) -> None:
         """Followers ask again in each view. A job that has gone back makes its results again."""
         self._askers.clear()

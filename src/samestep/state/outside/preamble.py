@@ -1,0 +1,122 @@
+"""Checks the *preamble*, which is the program's code between `join` and its loop.
+
+It sees the job's first state in every run, since the restore waits for the loop. A worker that
+joins later has built that state itself. If it has built another, as with weights that have no seed,
+it must show that the arrays and fractions of its preamble came out as the job's did.
+"""
+
+import dis
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Iterator
+from contextlib import suppress
+from functools import cache
+from types import CodeType, FrameType, SimpleNamespace
+from typing import Any
+
+import numpy as np
+
+from samestep.core.carried import MADE, MOST_NAMED
+from samestep.core.entries import digest_of
+from samestep.state.outside import clocks
+from samestep.state.outside.census import Census, Known, Path
+from samestep.state.outside.changes import Change
+from samestep.state.outside.kinds import is_a, is_own_code
+from samestep.state.outside.parts import containers, objects
+from samestep.state.outside.parts.base import CONTENT, Elements
+from samestep.state.outside.roots import find_roots
+from samestep.state.outside.samples import Sampler
+from samestep.state.outside.saved import Saved
+
+
+class Preamble:
+    """Make it in `join`, and call `end` when the loop begins, before the restore."""
+
+    def __init__(self, values: dict[Any, Any], *, saw_first_state: bool = True) -> None:
+        self.saw_first_state = saw_first_state
+        self._values, self._samples = values, dict(_samples(values))
+        self._made: set[Path] = set()
+
+    def end(self) -> None:
+        at_join, self._samples = set(self._samples.values()), dict(_samples(self._values))
+        self._made = {path for path, sample in self._samples.items() if sample not in at_join}
+
+    def record(self) -> list[Change]:
+        """What a checkpoint keeps of it. Nothing is restored from these."""
+        return [
+            Change(f"{MADE}{path!a}", (MADE, *path), "", self._samples[path], is_quiet=True)
+            for path in sorted(self._made, key=ascii)
+        ]
+
+    def compare(self, saved: Collection[Change]) -> set[str]:
+        """The variables that came out otherwise than in a checkpoint, which does not hold them."""
+        theirs = {x.path[1:]: x.node for x in saved if is_record(x) and x.path[1:] in self._samples}
+        self._made |= theirs.keys()
+        restored = {(*x.path, x.key) for x in saved}
+        return {
+            _variable(path)
+            for path, sample in theirs.items()
+            if not self.saw_first_state and sample != self._samples[path]
+            if restored.isdisjoint(path[: at + 1] for at in range(len(path)))
+        }
+
+    def digests(self) -> dict[str, int]:
+        """By variable, for a proof."""
+        samples = defaultdict(list)
+        for path in self._made:
+            samples[_variable(path)].append(self._samples[path])
+        names = sorted(samples)[: 8 * MOST_NAMED]
+        return {f"{MADE}{name}": digest_of(sorted(samples[name])) for name in names}
+
+
+def is_record(change: Change) -> bool:
+    return change.path[0] == MADE
+
+
+def _variable(path: Path) -> str:
+    return str(path[1])
+
+
+def _samples(values: dict[Any, Any]) -> Iterable[tuple[Path, int]]:
+    sampler, (roots, covered) = Sampler(Saved(values)), find_roots({})
+    first = [(root.value, Known((key,), root.kind)) for key, root in roots.items()]
+    reached, parts = Census().walk(first, sampler.saved, covered)
+    owners = {known: value for value, known in reached}
+    weights = (x for x in owners if type(x.kind) is objects.Weight)
+    parts += ((x, CONTENT, Elements(owners[x]), None) for x in weights)
+    for known, key, item, leaves in parts:
+        if known.was_held or type(item) is containers.Drawn:
+            continue
+        if leaves is None:
+            with suppress(Exception):  # The program's objects may be in any condition.
+                yield (*known.path, key), sampler.sample(item) >> 1
+        elif type(frame := owners[known]) is FrameType and not _is_read_later(frame, key):
+            continue  # Such as a duration that has been printed.
+        elif _is_the_programs(owners[known], known) and (found := list(_fractions(leaves))):
+            yield (*known.path, key), digest_of(found)
+
+
+def _is_read_later(frame: FrameType, name: str) -> bool:
+    return name in _loaded(frame.f_code, frame.f_lasti)
+
+
+@cache
+def _loaded(code: CodeType, start: int) -> set[str]:
+    """The names that it reads from that offset on, and those that its functions read."""
+    listing = list(dis.get_instructions(code))
+    back = (x.argval for x in listing if x.offset >= start and x.opcode in dis.hasjrel)
+    start = min((start, *back))
+    loads = (x.argval for x in listing if x.offset >= start and "LOAD" in x.opname)
+    names = {x for each in loads for x in (each if type(each) is tuple else [each])}
+    inner = (_loaded(each, 0) for each in code.co_consts if type(each) is CodeType)
+    return {x for x in names if type(x) is str}.union(*inner)
+
+
+def _is_the_programs(owner: Any, known: Known) -> bool:
+    """A library's objects hold timings and the like."""
+    is_plain = type(owner) in (FrameType, SimpleNamespace) or containers.is_container(known.kind)
+    return is_plain or type(known.kind) is not objects.Instance or is_own_code(type(owner))
+
+
+def _fractions(leaves: Iterable[tuple[Any, Any]]) -> Iterator[str]:
+    """Whole numbers and words mostly come from the rank or the first step."""
+    return (repr(x) for _, x in leaves if is_a(x, float | np.floating) and not clocks.is_reading(x))
