@@ -55,7 +55,6 @@ class Change(msgspec.Struct, array_like=True):
     first_reading: str = ""  # What it began as, if that looked like a reading of a clock.
     was_there: bool = False  # See `has_place`.
     is_bodys: bool = False  # Whether the step function changes it.
-    size: int = 0  # The world size from which it was computed after `join`, if it was.
 
     @property
     def label(self) -> str:
