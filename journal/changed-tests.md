@@ -89,6 +89,6 @@ See `named-evaluations.md`.
 | `test_what_is_read_from_the_state_after_join_has_its_first_value` | It no longer asks that a copied worker's first values differ, since they do not. `test_what_comes_from_other_first_weights_is_named` has the case in which they do |
 | `test_what_belongs_to_a_process_is_left_to_it`, and the one on a teacher | A checkpoint has a few bytes on the preamble, so they ask that no name is carried. The first reads the first state |
 | A copy of zeros, and a first value from the size | They were refused, and must now give the right values |
-| `tests/open/test_late_data.py` | It passes, and has moved to `tests/interface/test_carried_data.py` |
+| `tests/open/test_late_data.py` | Its case passes, and has moved to `tests/interface/test_carried_data.py`. It now has the case that is left |
 | `test_a_generator_that_is_first_used_at_the_step_of_a_kill` | The donor's search now sees that generator before any doubt arises. A hidden one must still lead to the trial, and both must give the unbroken result |
 | `reference_model` in `tests/programs` | It must now carry nothing |

@@ -32,6 +32,5 @@ at once gives 131: `test_a_worker_that_is_replaced_between_two_searches_has_the_
 Going back when the leader first hears of the data was dropped unbuilt, since steps may have been committed with wrong bits by then. A first version withheld every
 copy, and looped for ever: a small job's checkpoint is such a copy too.
 
-**Limits.** A change that only the lost rank made, since its last search, died with it, and nothing else ever knew of it. Only a search after every pass would see that.
-A job with `state=None` has no checkpoint to go back to before the ledger names its data, and is as before. Data that the step function changed before the first pass
+**Limits.** [The donor may lack the change](donor-lacks-the-change.md). Data that the step function changed before the first pass
 counts as its own cache from then on. Reach is still judged by names, so a meter that the step function can reach turns covering off, whether or not it acts.
