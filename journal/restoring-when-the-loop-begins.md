@@ -45,3 +45,9 @@ dropped, since the code after the loop may use the preamble's values.
 
 A wrong guess was that the reader of source could go altogether. It also found that `i` in `job.first_step + i` counts this process's passes, and must not be
 restored. `relative.py` keeps only that.
+
+## A worker that begins after the last step
+
+`while state["done"] < 20: next(steps)` now sees the first state, asks for a step that is not there, and fails. `range(job.first_step, 20)` never asks, and so is never
+restored. Both are correct programs, and a kill in the last pass is enough. Such a worker now reports a failed pass, so the job goes back to a checkpoint and it runs the last step itself.
+That costs a replay and prints a traceback, and in the second form the code inside the `with` has run once on the first state. A `for` over the steps pays nothing.

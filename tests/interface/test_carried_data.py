@@ -141,6 +141,17 @@ def test_a_program_that_begins_no_loop_is_refused(shell):
     assert "saw only the job's first state" in run(shell, code=2).err
 
 
+@pytest.mark.parametrize("head", ["while state['w'][0] < 12", "for _ in range(job.first_step, 12)"])
+def test_a_worker_that_begins_after_the_last_step_ends_with_the_last_state(shell, head):
+    write(shell, loop="if (n, job.rank) == (11, 0): die_once()", inside="print('has', state['w'])")
+    loop = f"steps = job.map_reduce(gradient)\n    {head}:"
+    edit(shell, "for step, total in job.map_reduce(gradient):", loop)
+    edit(shell, 'state["w"] +=', 'step, total = next(steps); state["w"] +=')
+    for _ in range(2):  # The second time, the job has finished.
+        done = run(shell, workers=3)
+        assert result(done) == 12 and "[rank 0] has [12. 12.]" in done.out
+
+
 @pytest.mark.parametrize("acts_from", [2, 50])
 def test_a_worker_that_is_replaced_between_two_searches_has_the_data(shell, acts_from):
     before = (

@@ -7,7 +7,7 @@ from contextlib import suppress
 from typing import NoReturn
 
 from samestep.core.errors import Exit, UsageError
-from samestep.core.messages.workers import Crashing
+from samestep.core.messages.workers import Crashing, PassFailed
 from samestep.worker.leaving.signals import Stopped
 from samestep.worker.self_check import StateChanged
 from samestep.worker.session import is_success, session
@@ -15,6 +15,8 @@ from samestep.worker.start.environment import started_as
 from samestep.worker.start.unported import explained
 
 _LONGEST_TEXT = 20_000
+# A note on the error of a program that cannot begin after the last step, as with `next`.
+NEEDS_A_STEP = "This worker began after the job's last step, so the job goes back to run that again"
 
 
 def end_program(error: BaseException | None) -> None:
@@ -31,6 +33,8 @@ def end_program(error: BaseException | None) -> None:
         return
     if is_success(error) or not isinstance(error, Exception | SystemExit):
         raise error
+    if NEEDS_A_STEP in getattr(error, "__notes__", ()):
+        link.tell(PassFailed())
     if link.open:
         _fail(_crash_report(explained(error) if link.state is None else error))
     if isinstance(error, SystemExit) or link.forked:

@@ -215,7 +215,7 @@ class LocalWorkers:
             reason = f"{story}, {count} times.\n{hint}".strip()
             raise MustHalt(Exit.FAILED, with_traceback(reason, words.traceback))
         # A replacement alone would skip the pass that failed, and the job would seem to succeed.
-        self.rewind |= worker.in_pass and (worker.failed or not killed)
+        self.rewind |= worker.failed or (worker.in_pass and not killed)
         self.replace(worker, show_stack=show_stack)
         return story
 

@@ -12,10 +12,11 @@ from typing import Any, ClassVar, TypeVar
 
 from samestep.core.errors import UsageError
 from samestep.state.digest import digests
-from samestep.worker.ending import end_program
+from samestep.worker.ending import NEEDS_A_STEP, end_program
 from samestep.worker.leaving.departure import Departure
 from samestep.worker.leaving.signals import Signals, Stopped
 from samestep.worker.loop import Loop, second_loop
+from samestep.worker.seen import seen
 from samestep.worker.session import Session, is_success
 
 Item = TypeVar("Item")
@@ -28,6 +29,7 @@ class LoopEnd:
 
     def __init__(self, session: Session, loop: Loop) -> None:
         self.in_with = False  # Whether the job's `with` will pass on a `SystemExit`.
+        self.has_loop = False  # Whether the program has made one.
         self._session, self._loop = session, loop
         self._departure, self._signals = Departure(self.leave, self._may_have_left), Signals()
         self._steps: Generator[Any, None, None] | None = None
@@ -43,11 +45,13 @@ class LoopEnd:
             if self._loop.failure is not None and self._session.launched:
                 end_program(self._loop.failure)  # A program that tries again might never give up.
             raise second_loop() from self._loop.failure
-        self._steps = steps
+        is_first, self._steps = self._steps is None, steps
         self._signals.pass_ended()
         try:
             item = next(steps)
-        except StopIteration:
+        except StopIteration as end:
+            if is_first and seen.steps:
+                end.add_note(NEEDS_A_STEP)
             self._signals.loop_ended(stopped=False)
             raise
         except BaseException as error:
@@ -85,6 +89,11 @@ class LoopEnd:
         elif failure := loop.failure or (self._left_early and (stop or self._doubt(was_blind))):
             loop.give_up(failure)
             raise failure
+        elif self.has_loop and self._steps is None and seen.steps >= loop._limit > 0:
+            unasked = RuntimeError("the program never asked its loop for a step")
+            unasked.add_note(NEEDS_A_STEP)
+            loop.give_up(unasked)
+            raise unasked
         else:
             loop.finish()
 
