@@ -162,6 +162,15 @@ def test_a_worker_that_is_replaced_between_two_searches_has_the_data(shell, acts
     assert result(run(shell, workers=3)) == {2: 131, 50: 107}[acts_from]
 
 
+@pytest.mark.parametrize("balance", [False, True])
+def test_a_machine_that_loses_its_worker_between_two_searches_has_the_data(shell, balance):
+    before = "count = 0; gradient = lambda part: {'g': np.ones(2) * (1 + (count >= 50))}"
+    loop = "if n >= 68: count += 2; time.sleep(0.1)\nif (n, job.rank) == (69, 1): die_once()"
+    write(shell, before=before, loop=loop, steps=100)
+    edit(shell, "state=state", f"state=state, balance={balance}")
+    assert result(run(shell, "--machines", 3, workers=1)) == 107
+
+
 def test_a_fork_gets_its_parents_data(shell):
     write(shell, before="count = 0", loop=COUNT)
     run(shell, "--keep-every", 4)
