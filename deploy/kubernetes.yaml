@@ -1,9 +1,10 @@
-# Eight machines of eight workers. Set the image and the claim, then:
+# Eight machines of eight workers, and a spare that takes over from an evicted pod. Set the image
+# and the claim, then:
 #
 #   kubectl create secret generic train --from-literal=secret="$(openssl rand -hex 32)"
 #   kubectl apply -f deploy/kubernetes.yaml
 #
-# To change the size, change completions, parallelism and --hosts together.
+# To change the size, change completions, parallelism, --hosts and minAvailable together.
 
 # Gives pod N the name train-N.train.
 apiVersion: v1
@@ -22,8 +23,8 @@ metadata:
   name: train
 spec:
   completionMode: Indexed
-  completions: 8
-  parallelism: 8
+  completions: 9
+  parallelism: 9
   # Kubernetes waits twice as long after each failed pod, even one that a rule below ignores. With
   # these two it counts for each index, and not for the whole Job. They need Kubernetes 1.29.
   backoffLimitPerIndex: 20
@@ -35,7 +36,7 @@ spec:
         onPodConditions:
           - type: DisruptionTarget
             status: "True"
-      - action: Ignore # A deleted pod has stopped the job with a checkpoint.
+      - action: Ignore # A deleted pod has handed its work over, or has stopped the job.
         onExitCodes:
           operator: In
           values: [75]
@@ -55,8 +56,9 @@ spec:
       containers:
         - name: train
           image: your-image-with-samestep-and-train.py
-          # When one pod is ended, the job stops on all of them with code 75. The others start again
-          # in place, so that Kubernetes sees one failed pod and not eight.
+          # A pod that is ended leaves the job with code 75, and is replaced. If no spare is left,
+          # the job stops with that code on all pods. The others then start again in place, so that
+          # Kubernetes sees only the ended ones fail.
           command:
             - bash
             - -c
@@ -72,7 +74,8 @@ spec:
               done
             - launch
           args:
-            - --hosts=train-[0-7].train
+            - --hosts=train-[0-8].train
+            - --spares=1
             - --workers=8
             - --dir=/local
             - --checkpoint-dir=/shared/checkpoints
@@ -98,6 +101,17 @@ spec:
         - name: shared
           persistentVolumeClaim:
             claimName: your-read-write-many-claim
+---
+# The drain of a node then evicts one pod at a time, which the spare covers.
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: train
+spec:
+  minAvailable: 8
+  selector:
+    matchLabels:
+      app: train
 ---
 # A flood of connections would delay the job, so only its own pods may reach it.
 apiVersion: networking.k8s.io/v1

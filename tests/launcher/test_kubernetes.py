@@ -12,27 +12,65 @@ import yaml
 from samestep.client import Target
 
 MANIFEST = Path(__file__).parents[2] / "deploy" / "kubernetes.yaml"
+OBJECTS = {each["kind"]: each for each in yaml.safe_load_all(MANIFEST.read_text())}
+JOB = OBJECTS["Job"]
+CONTAINER = JOB["spec"]["template"]["spec"]["containers"][0]
 
 
-@pytest.mark.slow
-def test_only_the_pod_that_is_ended_exits_and_its_replacement_resumes(shell):
-    job = next(each for each in yaml.safe_load_all(MANIFEST.read_text()) if each["kind"] == "Job")
-    command = job["spec"]["template"]["spec"]["containers"][0]["command"]
+def start_pods(shell, count, *arguments):
+    """Returns the pods, and a function that starts another in a pod's place."""
+    command = CONTAINER["command"]
     network = f"127.{1 + os.getpid() // 250 % 250}.{os.getpid() % 250}"
     (shell.folder / "secret").write_text(shell.secret)
     shell.environment |= {
         "PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}",
         "SAMESTEP_SECRET_FILE": "secret",
-        "SLURM_JOB_NODELIST": f"{network}.[1-3]",
+        "SLURM_JOB_NODELIST": f"{network}.[1-{count}]",
     }
 
     def pod(number, disk):
-        options = "--dir", disk, "--checkpoint-dir", "shared", *shell.endless
+        options = "--dir", disk, "--checkpoint-dir", "shared", *arguments, *shell.endless
         return shell.start(
             *options, program=command, env={"SLURMD_NODENAME": f"{network}.{number}"}
         )
 
-    pods = [pod(number, f"disk{number}") for number in (1, 2, 3)]
+    return [pod(number, f"disk{number}") for number in range(1, count + 1)], pod
+
+
+def test_the_sizes_agree():
+    count = JOB["spec"]["completions"]
+    assert JOB["spec"]["parallelism"] == count
+    assert {f"--hosts=train-[0-{count - 1}].train", "--spares=1"} <= {*CONTAINER["args"]}
+    assert OBJECTS["PodDisruptionBudget"]["spec"]["minAvailable"] == count - 1
+
+
+@pytest.mark.slow
+def test_an_eviction_stops_nothing_and_the_replacement_is_the_next_spare(shell):
+    spares = [each for each in CONTAINER["args"] if each.startswith("--spares")]
+    pods, pod = start_pods(shell, 4, *spares, "--coordinators", 1, "--machine-timeout", 600)
+    target = Target.of_run(shell.folder / "disk1")
+    for turn in range(2):
+        before = shell.status_when(lambda x: x.committed_steps and len(x.agents) == 4, target)
+        homes = [each.home for each in before.agents if not each.spare]
+        at = max(int(home.rpartition("-")[2]) for home in homes)
+        pods[at].signal(signal.SIGTERM)
+        pods[at].ends_with(75)
+        pods[at] = pod(at + 1, f"empty disk {turn}")
+        steps = target.status(600).committed_steps + 5
+        now = shell.status_when(lambda now, steps=steps: now.committed_steps > steps, target)
+        assert (now.machines, now.last_halt, now.faults) == (3, None, [])
+    shell.status_when(lambda now: len(now.agents) == 4, target)
+    for each in pods:
+        each.signal(signal.SIGTERM)
+    for each in pods:
+        each.ends_with(75)
+    assert "with a checkpoint" in target.status().last_halt.reason
+
+
+@pytest.mark.slow
+def test_only_the_pod_that_is_ended_exits_and_its_replacement_resumes(shell):
+    """The job has no spare left."""
+    pods, pod = start_pods(shell, 3)
     target = Target.of_run(shell.folder / "disk1")
     shell.status_when(lambda now: now.committed_steps, target)
     pods[2].signal(signal.SIGTERM)

@@ -19,7 +19,7 @@ pytestmark = pytest.mark.slow
 SCRIPT = Path(__file__).parents[2] / "deploy/slurm.sh"
 
 
-def submit(shell, *arguments, then, left_s=3600):
+def submit(shell, *arguments, then, left_s=3600, **others):
     """`srun` runs one task, and `then` what the other tasks make it do.
 
     In the last minute the script may exit before its task, which the test must then end.
@@ -30,6 +30,8 @@ def submit(shell, *arguments, then, left_s=3600):
         "squeue": f"date -d '{left_s} seconds' +%FT%T",
         "scontrol": 'echo "$@" >>scontrol.log',
     }
+    env = others.pop("env", {})
+    commands |= others
     (folder := shell.folder / "bin").mkdir(exist_ok=True)
     for name, text in commands.items():
         (folder / name).write_text(f"#!/bin/bash\n{text}\n")
@@ -40,7 +42,7 @@ def submit(shell, *arguments, then, left_s=3600):
         "SLURM_JOB_NODELIST": "127.0.0.1",
         "TMPDIR": str(shell.folder),
         "WORKERS": "1",
-    }
+    } | env
     address = shell.address()
     options = "--coordinators", 1, "--port", address.rpartition(":")[2]
     script = shell.start("job", *options, *arguments, program=("bash", SCRIPT), env=env)
@@ -67,6 +69,23 @@ def run_out_of_time(shell, **options):
 def requeues(shell):
     log = shell.folder / "scontrol.log"
     return log.read_text().splitlines() if log.exists() else []
+
+
+@pytest.mark.parametrize("order", ["1 2 3 4", "4 3 2 1"])
+def test_the_limit_stops_a_job_with_spares_whichever_task_hears_first(shell, order):
+    srun = """while [[ $1 == --* ]]; do shift; done
+    for n in 1 2 3 4; do
+        SLURMD_NODENAME=127.0.0.$n "${@/samestep-/disk$n-}" & echo $! >task$n
+    done; echo started >task; wait; exit 137"""
+    scancel = f"for n in {order}; do kill -TERM $(cat task$n); sleep 0.5; done"
+    env = {"SLURM_JOB_NODELIST": "127.0.0.[1-4]", "SPARES": "2"}
+    script = submit(shell, *shell.endless, then="", srun=srun, scancel=scancel, env=env)
+    shell.status_when(lambda now: len(now.agents) == 4, running(shell, script))
+    script.signal(signal.SIGUSR1)
+    script.ends_with(75)
+    assert requeues(shell) == ["requeue 0"]
+    status = shell.run("status", "--dir", "job/checkpoints", "--json").json
+    assert status["committed_steps"] in status["checkpoints"]
 
 
 def test_a_killed_task_does_not_decide_how_the_job_ended(shell):

@@ -74,8 +74,6 @@ def drain(
     timeout: Timeout = TIMEOUT_S,
 ) -> None:
     """Have one machine hand its work over and leave. Returns when it has."""
-    if not within >= 0:
-        raise UsageError("--within must be a number of seconds")
     if machine is not None:
         target = Target.of_options(folder, coordinators, secret_file)
         if not target.drain(machine, within, timeout):
