@@ -92,6 +92,7 @@ def _calm(world, base):
         compute_s=random.choice([0.02, 0.1]),
     )
     job.start = replace(job.start, balance=random.random() < 0.4)
+    job.habits.period = random.choice([1, 64])
     job.referee.excused.add(Exit.STOPPED)
     least = policy.min_machines or (1 if job.start.balance else machines)
     for _ in range(2):

@@ -12,7 +12,7 @@ from samestep.protocol.consensus.lineage import Lineage
 from samestep.protocol.consensus.log import Log, LogCopy
 from samestep.protocol.consensus.node import Node
 from samestep.protocol.consensus.replication import LogFollower, LogLeader
-from samestep.protocol.leader import closing, recovery
+from samestep.protocol.leader import closing, departures, recovery
 from samestep.protocol.leader.arrivals import Arrivals
 from samestep.protocol.leader.bad_links import BadLinks
 from samestep.protocol.leader.checkpoint_schedule import CheckpointSchedule
@@ -217,6 +217,17 @@ FORK_BUGS = {
         "max(provable, history.origin)",
         "provable",
     ),
+}
+
+DEPARTURE_BUGS = {
+    "a notice ends the step": (Running._review_notices, " or not is_late", ""),
+    "a leaver keeps its pieces": (departures._is_source, "bool(given) and", "False and"),
+    "a leaver takes the last checkpoint": (
+        departures._has_last_copy,
+        "return True",
+        "return False",
+    ),
+    "the last state leaves unsaved": (departures.review, " and keeps_state)", ")"),
 }
 
 LINK_BUGS = {

@@ -15,6 +15,7 @@ from . import scale
 from .job import Job
 from .planted import (
     ALONE_BUGS,
+    DEPARTURE_BUGS,
     FOLLOWER_BUGS,
     FORK_BUGS,
     JOB_BUGS,
@@ -63,6 +64,10 @@ MUST_HAPPEN = {
         *("pieces moved", "pieces from a leaver", "pieces restored", "update written COPY"),
         *("new world size", "lone survivor ahead"),
     },
+    "departures": {
+        *("leave at no cost", "pieces from a machine with notice", "notice ran out"),
+        *("replay of one step after a save", "Compared", "Halt with STOPPED"),
+    },
     "forks": {"fork", "fork at the end", "commit without every rank", "Halt with STOPPED"},
     "links": {
         *("takeover", "damaged payload", "new world size", "View from CHECKPOINT"),
@@ -95,6 +100,7 @@ _QUICKLY_FOUND = {
             ("survivors", 0, 450),
             ("shards", 0, 450),
             ("stores", 0, 300),
+            ("departures", 0, 300),
             ("forks", 0, 300),
             ("links", 0, 600),
         ]
@@ -162,6 +168,7 @@ def test_a_seed_replays_in_another_process():
             ("survivors", SURVIVOR_BUGS),
             ("shards", SHARD_BUGS),
             ("stores", STORE_BUGS),
+            ("departures", DEPARTURE_BUGS),
             ("forks", FORK_BUGS),
             ("links", LINK_BUGS),
         ]

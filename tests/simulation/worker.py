@@ -21,6 +21,7 @@ from samestep.core.messages.workers import (
     Fill,
     Filled,
     GiveCarried,
+    GiveDigests,
     GiveShare,
     Go,
     Joined,
@@ -58,6 +59,8 @@ class Worker(Process):
     def waits(self):
         """Whether its body needs a message from the agent to go on."""
         return self._body is not None and not self._busy and self.backlog is None
+
+    _digests_step = None
 
     def hear(self, message, data):
         self.idle_ticks = 0
@@ -112,6 +115,8 @@ class Worker(Process):
                             found.append(block)
                     self.world.events["block that a new worker had"] += len(found)
                     self._say(Filled(tuple(found)))
+                case GiveDigests(step):
+                    self._digests_step = step
                 case GiveCarried():
                     require(message.step == self.step, f"{self.address} is not at the step to save")
                     self.job.carried.gave(self, blob := self.job.carried.of(self))
@@ -254,6 +259,7 @@ class Worker(Process):
             go.thorough
             or go.save
             or go.check
+            or self._digests_step == self.step
             or self._names
             or not self.step % self.job.habits.period
         )

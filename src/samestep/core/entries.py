@@ -401,6 +401,13 @@ class Matched(Record, frozen=True, tag=15):
     step: int
 
 
+class Compared(Record, frozen=True, tag=20):
+    """The state on entering `step`, by which a replay from the checkpoint before it is checked."""
+
+    step: int
+    state: StateCheck
+
+
 Entry = (
     Start
     | View
@@ -418,6 +425,7 @@ Entry = (
     | Run
     | Stop
     | Matched
+    | Compared
 )
 
 encode = msgspec.msgpack.Encoder().encode

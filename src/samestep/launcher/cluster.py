@@ -238,7 +238,9 @@ class OneMachine(Supervisor):
                 self.finish(
                     RunResult(Exit(agent.unexplained), f"{agent} has ended, and so has the job")
                 )
-            if self.stopping and agent.has_stopped:  # The coordinators may have had SIGTERM too.
+            # The coordinators may have had SIGTERM too. But one here may be needed for their save.
+            serves = self.commands.coordinators and time.monotonic() < (self._gone_at or 0.0)
+            if self.stopping and agent.has_stopped and not serves:
                 self.finish(RunResult(Exit.STOPPED, f"{agent} has stopped, and no leader answers"))
         self._look_for_halt()
 

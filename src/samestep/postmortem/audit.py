@@ -10,6 +10,7 @@ from samestep.core.entries import (
     Break,
     Checkpoint,
     Commit,
+    Compared,
     Finish,
     Fork,
     Start,
@@ -62,7 +63,7 @@ def _flaw(history: History, entry: object) -> str:
             return "the job's settings change"
         case View() if history.view and entry.number != history.view.number + 1:
             return f"view {entry.number} follows view {history.view.number}"
-        case View(start=step) | Checkpoint(step=step) if step > cursor:
+        case View(start=step) | Checkpoint(step=step) | Compared(step=step) if step > cursor:
             return f"it names step {step}, which lies ahead"
         case Fork(step=step) | Finish(step=step) | Break(step=step) | Trial(Commit(step=step)) if (
             step != cursor

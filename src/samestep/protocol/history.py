@@ -14,6 +14,7 @@ from samestep.core.entries import (
     Break,
     Checkpoint,
     Commit,
+    Compared,
     Delivered,
     Entry,
     Evaluation,
@@ -108,6 +109,7 @@ class History:
         self.evaluations: dict[int, dict[int, int]] = {}
         self.last_run = 0  # The last step that was committed and not skipped.
         self.checks = StateChecks()
+        self.compared_at: int | None = None  # The step of the last `Compared`.
         self.matching = Matching()
         self.trial: Trial | None = None  # It is set until its step is committed, or the job halts.
         self.trial_begun = False  # Whether a view has restarted workers for it.
@@ -332,6 +334,9 @@ class History:
                 self._note_state(entry.commit.step, entry.commit.state)
             case Delivered():
                 self.delivered = entry.step
+            case Compared():
+                self.compared_at = entry.step
+                self._note_state(entry.step, entry.state)
             case Matched():
                 self.matching.note_match(entry.step)
             case Break():

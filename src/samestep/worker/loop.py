@@ -270,7 +270,8 @@ class Loop:
             if go.assignment.proof is not None and work is None:
                 work = self._stand_in(body, run, go.assignment.proof)
         now = None
-        if thorough or go.save or go.check or self_check.due(step.number):
+        is_asked = go.save or go.check or session.digests_step == step.number
+        if thorough or is_asked or self_check.due(step.number):
             session.flush()
             if self._sharded:
                 self._sharded.weights.require_saved(self._state.values)

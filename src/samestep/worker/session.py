@@ -33,6 +33,7 @@ from samestep.core.messages.workers import (
     Filled,
     FromWorker,
     Give,
+    GiveDigests,
     GiveShare,
     Go,
     Result,
@@ -77,6 +78,7 @@ class Session:
         self.deliver: Callable[[MetricRows], None] | None = None  # See `job.on_metrics`.
         self.serve_piece: Callable[[ToHolder, Bytes | None], None] | None = None  # See `sharded`.
         self._pid, self._main_exits = os.getpid(), 0
+        self.digests_step: int | None = None  # See `GiveDigests`.
         self._exit_order: ExitOrder | None = None
         self._channel = Channel(descriptor, Envelope[ToWorker])
         self._lender = ArrayLender(writable=False)
@@ -215,6 +217,8 @@ class Session:
                 self.tell(Filled(self.state.fill(region.lend(len(data)), dict(request.lacking))))
             case Donate():
                 self._donate(request.step)
+            case GiveDigests(step):
+                self.digests_step = step
             case GiveShare(step, share):
                 self.donated_step = step
                 self.queue(ShareGiven(step, share), self.snapshot(step, share))

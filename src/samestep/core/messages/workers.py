@@ -59,6 +59,12 @@ class Go(Record, frozen=True, tag=True):
     saves_soon: int = 0  # It is likely to be asked for one of so many shares of its state soon.
 
 
+class GiveDigests(Record, frozen=True, tag=True):
+    """As if this step's `Go` had said `check`. It does nothing if the body has returned."""
+
+    step: int
+
+
 class Result(Record, frozen=True, tag=True):
     """Comes with the result's bytes."""
 
@@ -199,7 +205,7 @@ class Crashing(Record, frozen=True, tag=True):
     traceback: str = ""
 
 
-Give = Donate | GiveShare | GiveCarried | Fill
+Give = Donate | GiveShare | GiveCarried | Fill | GiveDigests
 Given = Donation | ShareGiven | CarriedBytes | Filled
 ToRun = Slots | Result | ToHolder | Committed
 ToWorker = Go | ToRun | Give | Admit | ExitOrder | Grant | Answer | Met | MetricRows

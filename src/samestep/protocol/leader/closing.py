@@ -5,12 +5,12 @@ from typing import Final, Literal
 
 from msgspec.structs import replace
 
-from samestep.core.entries import Checkpoint, Entry, Finish, Fork, Matched, View
+from samestep.core.entries import Checkpoint, Compared, Entry, Finish, Fork, Matched, View
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Action
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.layout import among_contributors
-from samestep.protocol.leader import carried, proofs, shards, survivor
+from samestep.protocol.leader import carried, departures, proofs, shards, survivor
 from samestep.protocol.leader.commits import (
     make_commit,
     result_mismatch,
@@ -49,8 +49,15 @@ def close_step(
         return Matched(step)
     if settles(term, step) and (checkpoint := term.checkpoint_schedule.confirm()):
         return checkpoint
+    if stopping.is_brief and not (tally.checked and departures.needs_one_checkpoint(term, step)):
+        stopping.is_brief = False
+        term.checkpoint_schedule.insist(step, term.roster.heartbeats, term.port.date())
     if step >= view.ahead and _must_save_first(term, view, tally, stopping):
         return None
+    if stopping.is_brief:
+        if term.recorded_state(step) is None and (state := state_check(tally, history)):
+            return Compared(step, state)
+        raise MustHalt(Exit.STOPPED, f"saved step {step - 1}")
     if directive.action is Action.CLOSE:
         stops = stopping.saved is not None or view.stands_for
         finishes = not stops and step == history.limit != policy.until

@@ -52,17 +52,24 @@ def review(term: Term) -> None:
 
 def outlives_save(term: Term) -> bool:
     """Call when a stop is about to halt the job. Returns whether it goes on, or waits, instead."""
-    roster, until = term.roster, term.roster.policy.until
-    if not (term.stop_requested and term.saves_for_notice):
+    if is_pause := _is_pause(term, term.directive.step):
+        term.saved_for = term.roster.notices.keys() & term.members.keys()
+        term.roster.going = set(term.saved_for)
+        term.stop_requested = term.saves_for_notice = False
+    return is_pause
+
+
+def needs_one_checkpoint(term: Term, step: int) -> bool:
+    """Whether a save that closes at this step can leave out that step's checkpoint.
+
+    New workers begin from the one before, and prove themselves by coming to this step's state.
+    A stop's last checkpoint is only for its user.
+    """
+    history = term.history
+    if not (_is_pause(term, step) and history.last_run + 1 == step == history.cursor):
         return False
-    if until is not None and term.directive.step >= until:
-        return False
-    leaving = roster.notices.keys() & term.members.keys()
-    if not (roster.policy.pool or _has_enough_without(term, leaving)):
-        return False
-    term.saved_for, roster.going = leaving, set(leaving)
-    term.stop_requested = term.saves_for_notice = False
-    return True
+    before = newest_checkpoint(history, term.roster.heartbeats, step - 1, step - 1)
+    return before is not None and step != history.limit and step - 1 in history.retention.kept
 
 
 def can_wait(term: Term, step_s: float) -> bool:
@@ -95,6 +102,14 @@ def release(term: Term, step: int, *, is_short: bool = False) -> None:
         term.port.send(agent, ExitOrder(Exit.STOPPED, DEPARTURE))
         term.released.add(agent)
         roster.forget(agent)
+
+
+def _is_pause(term: Term, step: int) -> bool:
+    roster, until = term.roster, term.roster.policy.until
+    if not (term.stop_requested and term.saves_for_notice) or (until is not None and step >= until):
+        return False
+    leaving = roster.notices.keys() & term.members.keys()
+    return roster.policy.pool or _has_enough_without(term, leaving)
 
 
 def _has_enough_without(term: Term, leaving: set[int]) -> bool:

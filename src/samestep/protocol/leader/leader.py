@@ -22,6 +22,7 @@ from samestep.core.entries import (
     Break,
     Checkpoint,
     Commit,
+    Compared,
     Entry,
     Evaluation,
     Finish,
@@ -163,7 +164,7 @@ class Leader:
             self._port.warn(text)
         term.checkpoint_schedule.learned(entry)
         term.delivery.learned(entry)
-        if isinstance(entry, Checkpoint):
+        if isinstance(entry, Checkpoint | Compared):
             term.saved_entries = self._history.length
         match entry, self._phase:
             case View() as view, _:

@@ -51,6 +51,7 @@ class Running:
             term.checkpoint_schedule.hasten()
         term.routing_choice.enter_view(view)
         term.pace.fit_counts(term.history.slots, term.routing_choice.sides)
+        departures.review(term)
         self._cover.enter_view(view, needs_all=self._needs_all(view.start))
         self._agreement = Agreement(term.history, term.members, later=self._cover.following)
         term.tell_all(self._open(view.start), view)
@@ -113,6 +114,9 @@ class Running:
                 return end
             if not monitor.fault and (end := self._review_notices()):
                 return end
+            if term.stop_requested and not (term.directive.check or self._all_voted):
+                self._nears_stop = True  # If every rank hears in time, the stop saves this step.
+                term.tell_all(replace(term.directive, check=True))
             self._resizing = term.roster.should_resize(self._view.machines, term.wanted_machines)
             self._resizing &= not term.roster.going
             self._resizing = self._resizing and term.prepare_next_view(resize=True)
@@ -380,12 +384,15 @@ class Running:
         else:
             action = Action.SKIP if history.skips(step) else Action.RUN
         ends_here = action in (Action.CLOSE, Action.FINISH) and self._stopping.saved is None
-        if (ends_here and self._parting is None) or not history.begun:
+        ends_here &= self._parting is None
+        self._stopping.is_brief = ends_here and departures.needs_one_checkpoint(term, step)
+        if (ends_here and not self._stopping.is_brief) or not history.begun:
             term.checkpoint_schedule.insist(step, term.roster.heartbeats, term.port.date())
         recorded, witnessed = term.recorded(step), proofs.needs_witness(history, self._view, step)
         # A replay lets the program skip parts of a pass that has run before. It must not if that
         # pass evaluated or left the loop, since later steps may depend on what it decided.
         decisive = step + 1 in history.evaluations or step + 1 == history.left_at
+        decisive |= step + 1 == history.compared_at  # The ledger may lack that pass's metrics.
         # But in `samestep replay` no pass is the job's own, and none may write over its files.
         rerun = policy.replay_from is not None
         ahead, matched = self._view.ahead, history.matching.upto

@@ -32,6 +32,7 @@ def settles(term: Term, step: int) -> bool:
 class Stopping:
     def __init__(self, term: Term, view: View) -> None:
         self.closes = False  # At the current step.
+        self.is_brief = False  # That step is only compared, and not saved. See `departures`.
         self.saved: int | None = None  # The replayed step that is saved, if it closes at a later.
         self._term, self._view = term, view
         self._was_asked = False  # When the last step was opened.
