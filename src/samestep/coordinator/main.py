@@ -21,6 +21,7 @@ from samestep.core import entries
 from samestep.core.entries import (
     Checkpoint,
     Commit,
+    Compared,
     Entry,
     Evaluation,
     Finish,
@@ -276,7 +277,7 @@ class Coordinator:
             leader, self._leader = self._leader, None
             self._begin(self._share_halt(self._copy, leader, entry))
             return
-        if self._copy and isinstance(entry, Checkpoint | Finish):
+        if self._copy and isinstance(entry, Checkpoint | Compared | Finish):
             self._copy.save_soon()
         self._tell(self._leader, entry)
         if isinstance(entry, Commit) and self._seating.waits_for_commit:

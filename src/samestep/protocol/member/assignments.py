@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from samestep.core.entries import Start
 from samestep.core.messages.agents import Action, Directive, Trust
-from samestep.core.messages.workers import Assignment, Go, SlotClaim, Slots
+from samestep.core.messages.workers import Assignment, GiveDigests, Go, SlotClaim, Slots
 from samestep.core.reduce.tree import Span, Spans, cut, size
 from samestep.protocol.layout import MachineLayout
 from samestep.protocol.member.local_workers import LocalWorkers
@@ -66,7 +66,7 @@ class Assignments:
         and starts nothing if a worker has run this step's body before.
         """
         workers, dealer, now = self._local_workers.all, self._local_workers.dealer, self._port.now()
-        self._latest = directive
+        is_late_check, self._latest = directive.check and not self._latest.check, directive
         trusted = [worker for worker in workers if worker.trusted]
         saves_soon = 1 if any(x.step is None for x in workers) else saves_soon
         donors = trusted[-1:] if saves_soon else []
@@ -144,6 +144,8 @@ class Assignments:
                 go = replace(go, first=self._grant(worker, now, settle=False), likely=likely)
             self._port.workers.send(worker.local_rank, go)
         for worker, _ in kept:
+            if is_late_check and worker.run and not worker.run.done:
+                self._port.workers.send(worker.local_rank, GiveDigests(step))
             if worker.run and worker.run.lingering and (fresh or not self._lingers):
                 worker.run.stop_lingering()
                 self.claim(worker, SlotClaim(worker.run.number, settle=False, lingers=True))
