@@ -11,8 +11,7 @@ from samestep.core.entries import Checkpoint, Halt, StateSource, View
 from samestep.core.errors import Exit
 
 from .cluster import SAMESTEP, SECRET
-from .pools import Pool
-from .test_pool import ENDLESS, stops_in_fixed_bits  # noqa: F401
+from .pools import ENDLESS, Pool, stops_in_fixed_bits
 from .test_sharded import Sharded, unbroken  # noqa: F401
 
 pytestmark = pytest.mark.slow
@@ -52,14 +51,17 @@ def exit_code(job, name):
     return job.processes[name].returncode
 
 
-def require_no_cost(job, steps=12):
-    """Call once the job has ended. Each rank of a step's view has begun that step once."""
+def require_no_cost(job):
+    """Call once the job has ended."""
     job.close()
     views = job.ledger(View)
     assert all(x.source is StateSource.LIVE and not x.cut_short for x in views[1:])
     assert not job.passed("replayed")
-    for step in range(1, steps):
-        assert len(job.passed("computing", step)) == len(set(job.passed("computing", step))) > 0
+    for step in range(
+        1, 12
+    ):  # The sharded program comes by for each slot, the other for each rank.
+        pids = job.passed("computing", step)
+        assert len(pids) == (7 if isinstance(job, Sharded) else len(set(pids))) > 0
     return views
 
 
@@ -137,6 +139,24 @@ def test_a_notice_outlives_the_leader(make, fault_free):
     assert job.result() == fault_free(job)
 
 
+@pytest.mark.parametrize(
+    ("point", "step", "program"),
+    [("starting", 0, {}), ("donating", 0, {}), ("committed", 4, {"evaluate": "named"})],
+)
+def test_a_notice_may_come_at_the_start_or_before_an_evaluation(
+    make, fault_free, point, step, program
+):
+    job = make(machines=3, min_machines=2, program={"slots": 6} | program, **PATIENT)
+    trap = job.hold(point, step, 0)
+    job.status(lambda status: len(status.agents) == 3)
+    first = job.parent_of(trap.pid)
+    drain(job, "--dir", job.folder / first, *LONG)
+    job.status(lambda now: len(now.agents) == 2 or any(each.leaving for each in now.agents))
+    trap.release()
+    assert exit_code(job, first) == 0
+    assert job.result() == fault_free(job)
+
+
 def test_a_spare_just_goes(make, fault_free):
     job = make(machines=2, **PATIENT)
     trap = job.hold("between", 5, 0)
@@ -176,10 +196,10 @@ def test_pieces_are_handed_over_before_the_next_commit(make, unbroken, leavers):
     job.reviewed()
     later.release()
     assert job.result() == unbroken()
-    assert [x.start for x in require_no_cost(job, 7)] == [0, 6]
+    assert [x.start for x in require_no_cost(job)] == [0, 6]
 
 
-def test_a_pool_loses_one_and_then_all_to_sigterm(make, stops_in_fixed_bits):  # noqa: F811
+def test_a_pool_loses_one_and_then_all_to_sigterm(make, fault_free):
     pool = make(Pool, pool="2-3", program=ENDLESS | {"floats": 400_000}, **PATIENT)
     first, *others = pool.start().add(), pool.add(), pool.add()
     pool.has(3)
@@ -192,7 +212,7 @@ def test_a_pool_loses_one_and_then_all_to_sigterm(make, stops_in_fixed_bits):  #
     assert empty.run_is_open
     pool.add(workers=2), pool.add()
     pool.has(2)
-    stops_in_fixed_bits(pool)
+    stops_in_fixed_bits(pool, fault_free)
     assert len(pool.passed("replayed")) == len(pool.passed("replayed", empty.committed_steps - 1))
     pool.close()
     assert len(pool.ledger(Halt)) == 1
