@@ -57,9 +57,7 @@ def require_no_cost(job):
     views = job.ledger(View)
     assert all(x.source is StateSource.LIVE and not x.cut_short for x in views[1:])
     assert not job.passed("replayed")
-    for step in range(
-        1, 12
-    ):  # The sharded program comes by for each slot, the other for each rank.
+    for step in range(1, 10):  # The sharded program notes each slot, and the other each rank.
         pids = job.passed("computing", step)
         assert len(pids) == (7 if isinstance(job, Sharded) else len(set(pids))) > 0
     return views

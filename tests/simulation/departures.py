@@ -5,12 +5,14 @@ In the others a notice may have any length, and comes among all the usual faults
 """
 
 from contextlib import nullcontext
+from unittest.mock import patch
 
 from msgspec.structs import replace
 
 from samestep.core.entries import Halt, Policy, StateSource, View
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Action
+from samestep.protocol import layout
 
 from . import job as jobs
 from . import shards
@@ -182,6 +184,7 @@ def simulate(world):
     base = shards.ShardedJob if is_sharded else jobs.Job
     with shards.with_pieces(is_shared=is_shared) if is_sharded else nullcontext():
         if is_calm:
-            _calm(world, base)
+            with patch.object(layout, "CHECKPOINT_COPIES", world.random.choice([1, 3])):
+                _calm(world, base)
         else:
             _stormy(world, base, shards.ShardFaults if is_sharded else jobs.JobFaults)
