@@ -45,7 +45,7 @@ With no compute to hide behind, four machines on four shared cores took 1.8 to 1
 machine has no seat in the view, and gets one at the next commit.
 
 **No followers.** A follower holds no pieces, so each machine that fell behind and came back would move its share twice.
-A sharded job with `balance` moves slots, but waits for a late machine.
+A sharded job with `balance` moves slots, but waits for a late machine. It [no longer waits for a new one](entering.md).
 
 **Checkpoints.** With a shared folder, each owner writes its pieces from where they lie. If the commit comes first, the update
 makes a copy of a piece that is still being written, so the step never waits for a disk. With no shared folder there were two ways:

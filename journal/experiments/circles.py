@@ -1,4 +1,4 @@
-"""Which machines hold each piece. No result depends on it.
+"""The first design of the placement, kept for comparison. No result depends on it.
 
 Machines sit in *circles* of `copies`, and the last circle also takes those that are left over. A
 piece is held by its owner and the next machines of that circle, its *copyset*. So there are few

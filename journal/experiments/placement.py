@@ -5,8 +5,9 @@ from collections import defaultdict
 from itertools import count
 from statistics import mean
 
+from circles import holders, place
+
 from samestep.core.entries import Machine
-from samestep.core.shards.placement import holders, place
 
 LENGTHS, ids, draw = [1 << 21] * 768, count(), random.Random(0)
 

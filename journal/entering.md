@@ -1,0 +1,45 @@
+# How a machine enters a sharded job
+
+**The problem.** A sharded job waited for every new worker to start its program, even with `balance`. At the large target that is
+a step or more for each of about 25 changes an hour. An unsharded job lets such a machine [follow](followers.md).
+
+| Option | Outcome |
+| --- | --- |
+| Follow as other jobs do | A step's result is the new weights, 3 GiB. Some machine must keep them for each step by which the follower lags. A follower fetches them after the commit, so on its return it begins a quarter of a step late. Not built |
+| Follow, and skip to the latest weights | A worker must run every pass, and a pass may read the weights. Not built |
+| Leave the machine out of the view until it is ready | Its other workers would be lost with the one that died, and every rank would change. Not built |
+| **Follow only until `join`. Then vote in one step, with no slot** | Kept |
+
+A machine with no slot is needed only at the end of a step. It has the others' whole compute in which to fetch the state, and gets the
+new weights as they do. So it is level at once, nobody keeps a result, and none of `member/following` has to know of pieces.
+A step always lasts longer than one copy of the weights takes, since the gradients must leave first.
+
+**What it does not hide.** The code between `join` and the loop, and a first call that compiles, must fit into that one step, or the
+step waits for the rest. The proof, which is one slot, comes after the body and so is added to the step. A machine that is merely late
+is still waited for: gradients are freed as they leave, so covering it would make every machine compute the step again.
+
+**Pieces come later.** Every machine sends to a piece's owner from its first slots on, so an owner that is still loading would hold them all up.
+The first version seated the machine after one step. Its worker was not yet trusted, so the roll call took it for needy again, and it lost its slots for
+a second step. It is now seated after two. A view between two steps costs a roll call, and no work.
+
+**A machine that has lost one of several workers** keeps its pieces, and gets slots in proportion to the workers that it has left.
+
+**A loss can cost more than two steps.** The gap is the part of the step that had run, the time-out, and the whole step again, since the other
+machines have freed their gradients. At the very end of a 40 s step, with the default time-out of 10 s, that is 2.3 steps.
+
+## The figures
+
+`experiments/entering_gaps.py`: six machines as processes on four cores of a busy host, slots that sleep, 32 MiB of weights, a start of 4 s, and a
+time-out of 0.5 s. The faults strike 0.6 s into a step. Each figure is the longest gap between commits, in usual steps of five machines. Three runs of
+each version, in turn.
+
+GAPS
+
+Links were not capped, and the large target was not run.
+
+## The checks
+
+The simulator's `churn` loses workers, machines and half of the pool, in the middle of updates, moves and saves, with starts that last
+many steps. Beside the checks of `shards`, it looks into the machines after each fault, and fails if the job goes back to a checkpoint although each piece
+and two old workers were left. `entering` runs the followers' random faults on a sharded job. The first 40 seeds of `churn` found that votes
+compared copies by their owner, which since [mending](placement.md) can have several copysets.
