@@ -33,7 +33,14 @@ machines have freed their gradients. At the very end of a 40 s step, with the de
 time-out of 0.5 s. The faults strike 0.6 s into a step. Each figure is the longest gap between commits, in usual steps of five machines. Three runs of
 each version, in turn.
 
-GAPS
+| The longest gap when | Before | After |
+| --- | --- | --- |
+| A worker is killed | 3.96, 3.96, 3.91 | 1.51, 1.51, 1.49 |
+| Its successor enters | It is in that gap | 1.09, 1.08, 1.08 |
+| A machine is lost | 1.71, 1.78, 1.76 | 1.74, 1.74, 1.75 |
+| A machine joins | 1.17, 1.07, 1.04 | 1.09, 1.11, 1.09 |
+
+A machine that joins already started its program on invitation, and here its state comes in a moment. So that row shows no gain, only the proof's one slot.
 
 Links were not capped, and the large target was not run.
 

@@ -51,7 +51,16 @@ copies away directly, and dissolves the smallest copysets above a limit:
 The last column has few samples. The product takes 20% and 0.9, and dissolves a copyset only if one further copy of each piece does it.
 `experiments/placement_walk.py` has both designs through 400 changes. Its chance is an upper bound from the count of copysets:
 
-WALK
+| Machines, zones | Moved over the least: one comes | One goes | The fullest holds | The busiest owns | 6 of 32 lose a piece |
+| --- | --- | --- | --- | --- | --- |
+| 22 to 32, one: circles | 1.90 | 2.30 | 1.01 | 1.01 | 4.8% |
+| mended | 1.14 | 1.09 | 1.18 | 1.05 | 10.3% |
+| 22 to 32, two: circles | 2.26 | 2.64 | 1.01 | 1.01 | 4.8% |
+| mended | 1.15 | 1.12 | 1.18 | 1.05 | 10.7% |
+| 22 to 32, three: circles | 2.24 | 2.50 | 1.01 | 1.01 | 4.8% |
+| mended | 1.49 | 1.31 | 1.19 | 1.05 | 10.9% |
+| 4 to 9, one: circles | 1.45 | 1.58 | 1.00 | 1.00 | |
+| mended | 1.12 | 1.06 | 1.18 | 1.01 | |
 
 So half as much moves, and that costs up to a fifth more memory for pieces, and twice the chance of a replay after a long churn. At one such loss an hour and five
 minutes a replay, that is 17 s an hour. Owners stay nearly even, since any holder can be one. With three zones a piece is kept in all three, which moves more.

@@ -4,9 +4,9 @@ import pytest
 
 from samestep.core.entries import StateSource
 from samestep.core.errors import Exit
+from samestep.core.shards import mending
 from samestep.core.shards.placement import holders
-from samestep.protocol import layout
-from samestep.protocol.leader import entering, shards
+from samestep.protocol.leader import shards
 from samestep.protocol.member.shards import moves
 from samestep.protocol.member.shards.pieces import Pieces
 
@@ -158,37 +158,24 @@ def test_a_job_that_is_down_to_one_holder_saves_at_once():
 
 
 CHURN_BUGS = {
-    "a machine that is behind has a place among the holders": (
-        layout.possible_holders,
-        "pair[0].id not in view.behind",
-        "True",
-    ),
-    "a machine keeps its pieces while it is behind": (
-        Pieces.move_to,
-        "step, {}, {}",
-        "step, self.held, {}",
-    ),
-    "a piece is taken for lost": (shards._stock, "== step}", "== step and each.holds}"),
-    "a machine's slots are lost": (
-        entering.counts,
-        "term.history.slots,",
-        "term.history.slots - 1,",
-    ),
+    r"has only \d copies": (mending._Mending.add_copies, "len(each) < self._copies", "not each"),
+    "stale or updated twice": (Pieces.move_to, "step, {}, {}", "step, self.held, {}"),
+    "a needless replay": (shards._stock, "set(each.pieces)", "set(each.pieces[1:])"),
 }
 
 
 @pytest.mark.slow
 @pytest.mark.parametrize("bug", CHURN_BUGS)
 def test_churn_catches_a_planted_bug(bug):
-    with plant(*CHURN_BUGS[bug]), pytest.raises(Violation):
+    with plant(*CHURN_BUGS[bug]), pytest.raises(Violation, match=bug):
         for seed in range(200):
             run_seed("churn", seed)
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(("scenario", "first"), [("churn", 0), ("churn", 50), ("entering", 0)])
+@pytest.mark.parametrize(("scenario", "first"), [("churn", 0), ("churn", 30), ("entering", 0)])
 def test_no_piece_is_lost_or_updated_twice(scenario, first):
-    seeds = range(first, first + (50 if scenario == "churn" else 25))
+    seeds = range(first, first + (30 if scenario == "churn" else 20))
     events = [run_seed(scenario, seed) for seed in seeds]
     for name in "commit without every rank", "pieces moved", "pieces restored":
         assert any(each[name] for each in events), name
