@@ -2,7 +2,7 @@
 
 from functools import partial
 
-from . import churn, consensus, departures, forks, job, links, moves, seats, shards, stores
+from . import churn, consensus, departures, forks, job, links, moves, pools, seats, shards, stores
 from .world import Violation, World
 
 SCENARIOS = {
@@ -20,6 +20,7 @@ SCENARIOS = {
     "entering": churn.simulate_any_fault,
     "stores": stores.simulate,
     "forks": forks.simulate,
+    "pools": pools.simulate,
     "links": links.simulate,
     "departures": departures.simulate,
 }

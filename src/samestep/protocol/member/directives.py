@@ -95,6 +95,8 @@ class Directives:
         attempt = context.attempt
         if attempt is not None and attempt.vote is not None and directive.step > context.step:
             self._steps.commit(attempt, replayed=old.replayed)
+        if directive.void:
+            self._steps.void()
         self._steps.advance()
         context.meetings.review()  # A new view or the self-test may have replaced a worker.
         # In each view, the leader admits no worker until it has heard what all passed to `join`.

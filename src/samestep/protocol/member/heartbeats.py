@@ -33,6 +33,7 @@ class Heartbeats:
         self.trouble = ""  # Why this view cannot go on.
         self.failure: ExitOrder | None = None  # Why the job cannot go on.
         self.followed = False
+        self.commits = 0  # Those that this machine has voted for.
         self.enlisted = False  # Whether this agent has seen the job commit a step.
         self.learned: Learned | None = None
         self._context, self._port = context, context.port
@@ -45,6 +46,10 @@ class Heartbeats:
         )
         self._number, self._sent_at = 0, self._port.now()
         self._awake_since = self._worked_at = self.answered_at = self._sent_at
+
+    @property
+    def is_newcomer(self) -> bool:
+        return self.commits < 2
 
     def tick(self) -> None:
         """Sends a heartbeat if one is due, or if the machine has just become idle."""
@@ -158,6 +163,7 @@ class Heartbeats:
             job=self._port.disk.job,
             was_spare=self._port.disk.spare,
             enlisted=self.enlisted,
+            is_newcomer=self.is_newcomer,
             trust=tuple(worker.trust for worker in workers),
             step=context.step,
             delivered=local_workers.delivered,

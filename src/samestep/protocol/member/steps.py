@@ -79,9 +79,17 @@ class Steps:
         self._move_on(done, attempt.for_followers, attempt.vote.findings, voted=True)
         if not replayed:
             local_workers.progressed(attempt.vote)
+            self._heartbeats.commits += 1
         self._heartbeats.followed = False
         if on_trial:
             self._heartbeats.send()
+
+    def void(self) -> None:
+        """An odd machine had a part in this step's results, which bodies may have used."""
+        self._earlier = {}
+        for worker in self._context.local_workers.all:
+            if worker.run is not None and not worker.run.follows:
+                worker.run.is_spent = True
 
     def advance(self) -> None:
         """Does whatever has become possible. Calling it too often does no harm."""
