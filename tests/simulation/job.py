@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from samestep.core import blocks
 from samestep.core.entries import Policy, Recover
-from samestep.core.errors import NOTICE_S, Exit
+from samestep.core.errors import NOTICE_S, TURNED_AWAY, Exit
 from samestep.core.reduce import schedule, teams
 from samestep.protocol import layout
 from samestep.protocol.leader import cover, pace
@@ -116,6 +116,9 @@ class Job:
     def left(self, agent, exit_order):
         told = self.referee.history.exit_orders.get(agent.machine.id) == exit_order
         told |= self.referee.ends.get(agent.member.heartbeats.run.number) == exit_order
+        has_other_bits = self.habits.forgets or Exit.NOT_REPRODUCIBLE in self.referee.excused
+        has_other_bits = has_other_bits or self.referee.drifts.happened
+        told |= bool(has_other_bits) and exit_order.reason.startswith(f"{TURNED_AWAY}it computes")
         require(
             told or exit_order.code is Exit.STOPPED, f"{agent.address} left: {exit_order.reason}"
         )

@@ -39,6 +39,8 @@ class Machine(Agent):
     def __init__(self, job, home):
         self.oddity = job.next_oddity.pop(home.address, "")
         super().__init__(job, home)
+        self.machine = replace(self.machine, home=f"{home.address}-{self.machine.id}")
+        self.member.context.me = self.machine
 
     def start(self, local_rank, rank, world_size):
         super().start(local_rank, rank, world_size)

@@ -16,7 +16,7 @@ _BUGS = {
     "any processor will do": (Newcomers._difference, "in _KIND", "in ()"),
     "an empty pool takes any": (Newcomers._objection, "history.runs.is_proven_pool", "False"),
     "a crash ends the job": (Newcomers._objection, "Exit.FAILED, ", "None, "),
-    "all proofs share the blame": (Newcomers.settle, "if vote.dispute or", "if True or"),
+    "no proof is blamed": (Newcomers.settle, "if not known or", "if True or"),
     "spoilt results are kept": (Steps.void, "self._earlier = {}", "pass"),
     "spoilt bodies are kept": (Steps.void, "is_spent = True", "is_spent |= False"),
 }

@@ -1,11 +1,18 @@
 """Digests of what a worker contributes, by key. A proof compares them between two workers."""
 
+from collections.abc import Mapping
+
 from samestep.core.reduce import arithmetic, packing
 from samestep.core.reduce.combine import Bytes
 from samestep.core.reduce.spec import Name, Spec, label
 from samestep.core.reduce.tree import Span
 
 _FAILED = "(a failure)"
+
+
+def has_failed(digests: Mapping[str, int]) -> bool:
+    """Whether the body failed on the proof's slots, which says nothing of its bits."""
+    return bool(digests.get(_FAILED))
 
 
 class Work:

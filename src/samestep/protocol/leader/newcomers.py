@@ -9,24 +9,38 @@ or in a pool whose run has committed a step. Otherwise the agents are starting o
     program fails, or keeps crashing       its agent gives up on it
     proof has other bits                   that shows, if slots move between the job's ranks
 
-Where slots do not move, a program's results may depend on its rank, and a trial settles the proof.
+Where slots do not move, a program's results may depend on its rank, so a trial settles the proof.
+So it does if the body failed on the proof's slots, or the same host and folder have served before.
 No entry of the ledger records any of this. To the job, such a machine is simply lost.
 """
 
 from collections import deque
 from collections.abc import Iterable
+from typing import TypeVar
 
 from samestep.core.entries import Machine, Start
 from samestep.core.errors import TURNED_AWAY, Exit, without_traceback
-from samestep.core.messages.agents import ExitOrder, Heartbeat, Trust, Vote
+from samestep.core.messages.agents import ExitOrder, Heartbeat, Vote
+from samestep.core.reduce.work import has_failed
 from samestep.protocol.agreement import difference
 from samestep.protocol.layout import contributors
 from samestep.protocol.leader.term import Term
 
 # The facts of `Start.environment` that may change the bits of any later step.
 _KIND = "cpu", "torch cpu", "gpu", "numpy", "torch", "cuda", "cudnn"
-_OTHER_BITS = "it computes other bits than the job's machines do for the same slots"
-_REMEMBERED, _SHOWN = 1000, 5
+_OTHER_BITS = (
+    "it computes other bits than the job's machines do for the same slots. If every newcomer does, "
+    "the program's compute depends on something that is missing from `state`"
+)
+_REMEMBERED, _SHOWN = 20_000, 5
+Key = TypeVar("Key")
+Value = TypeVar("Value")
+
+
+def _remember(known: dict[Key, Value], key: Key, value: Value) -> None:
+    known[key] = value
+    if len(known) > _REMEMBERED:
+        del known[next(iter(known))]
 
 
 class Newcomers:
@@ -37,6 +51,7 @@ class Newcomers:
         self._proofs: dict[int, Vote] = {}  # The latest with one, by its first place.
         self._orders: dict[int, ExitOrder] = {}  # By agent. An order may be lost.
         self._facts: set[tuple[str, str]] = set()  # Those of the members that are no newcomers.
+        self._sound_homes: dict[str, None] = {}
         self._passed: dict[int, Start] = {}  # Each is compared once.
 
     def admits(self, heartbeat: Heartbeat) -> bool:
@@ -45,7 +60,7 @@ class Newcomers:
         if order := self._orders.get(machine.id):
             self._port.send(machine.id, order)
         elif not heartbeat.is_newcomer:
-            self._passed.pop(machine.id, None)
+            _remember(self._sound_homes, machine.home, None)
             self._facts.update(start.environment.items() if start else ())
         elif why := self._objection(heartbeat):
             self.turn_away(machine, why)
@@ -67,9 +82,7 @@ class Newcomers:
     def turn_away(self, machine: Machine, why: str) -> None:
         self._port.warn(f"turned away the machine at {machine.address}: {why}")
         self.recent.append((machine.address, why))
-        self._orders[machine.id] = order = ExitOrder(Exit.USAGE, TURNED_AWAY + why)
-        if len(self._orders) > _REMEMBERED:
-            del self._orders[next(iter(self._orders))]
+        _remember(self._orders, machine.id, order := ExitOrder(Exit.USAGE, TURNED_AWAY + why))
         self._port.send(machine.id, order)
         self._roster.forget(machine.id)
 
@@ -89,13 +102,14 @@ class Newcomers:
 
         old = [each for each in votes if len(new_in(each)) < len(each.machines)]
         known = {key: digest for each in old for key, digest in each.findings.work.items()}
-        if not (known and self._slots_move and self._elders):
+        if not known or any(has_failed(each.findings.work) for each in votes):
             return False
         odd = {
             machine
             for vote in votes
-            if vote.dispute or any(known.get(k, x) != x for k, x in vote.findings.work.items())
-            for machine in new_in(vote)
+            if (vote.dispute and len(vote.machines) > 1)
+            or any(known.get(key, x) != x for key, x in vote.findings.work.items())
+            for machine in filter(self._may_blame, new_in(vote))
         }
         for machine in sorted(odd, key=voters.index):
             self.turn_away(machine, _OTHER_BITS)
@@ -104,7 +118,8 @@ class Newcomers:
     def _objection(self, heartbeat: Heartbeat) -> str:
         history, start, failure = self._history, heartbeat.start, heartbeat.failure
         is_unseen = start is not None and self._passed.get(heartbeat.machine.id) != start
-        is_doubted, is_over = Trust.DOUBTED in heartbeat.trust, heartbeat.loop.exited and not start
+        is_doubted = heartbeat.follower.has_other_bits and self._may_blame(heartbeat.machine)
+        is_over = heartbeat.loop.exited and not start
         if not (is_unseen or failure or is_doubted or is_over) or history.start is None:
             return ""
         elders = self._elders
@@ -120,10 +135,10 @@ class Newcomers:
         # Without elders, only a step that has been run before is known to be possible.
         is_possible = elders or not (start and heartbeat.step >= history.cursor)
         if failure and failure.code in (Exit.FAILED, Exit.USAGE) and is_possible:
-            return without_traceback(failure.reason)
+            return without_traceback(failure.reason).replace("\n", " ")
         if is_over:
             return "its program ended without calling `samestep.join`"
-        return _OTHER_BITS if is_doubted and elders and self._slots_move else ""
+        return _OTHER_BITS if is_doubted and elders else ""
 
     def _difference(self, start: Start, programs: Iterable[Start]) -> str:
         for job in programs:
@@ -139,7 +154,7 @@ class Newcomers:
     def _elders(self) -> list[Heartbeat]:
         return [each for each in self._term.member_heartbeats if not each.is_newcomer]
 
-    @property
-    def _slots_move(self) -> bool:
-        start = self._history.start
-        return self._roster.policy.pool or (start is not None and start.balance)
+    def _may_blame(self, machine: Machine) -> bool:
+        """Whether other bits are more likely this machine's fault than the program's."""
+        slots_move = self._roster.policy.pool or self._term.balances
+        return slots_move and machine.home not in self._sound_homes

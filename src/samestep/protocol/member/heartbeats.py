@@ -14,6 +14,7 @@ from samestep.core.messages.agents import (
     Following,
     Heartbeat,
     LoopProgress,
+    Trust,
 )
 from samestep.core.messages.saving import Saved
 from samestep.core.reduce.teams import Learned
@@ -171,7 +172,12 @@ class Heartbeats:
             pieces=tuple(sorted(context.pieces.stock)),
             activity=self._activity(idle=idle),
             loop=self._loop_progress(),
-            follower=Following(local_workers.needs_parts, self.followed, context.caught_up),
+            follower=Following(
+                local_workers.needs_parts,
+                self.followed,
+                context.caught_up,
+                any(x.has_other_bits and x.trust is Trust.DOUBTED for x in workers),
+            ),
         )
 
     def _activity(self, *, idle: bool) -> Activity:

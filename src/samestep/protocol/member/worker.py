@@ -21,6 +21,7 @@ from samestep.core.messages.meeting import Meet
 from samestep.core.messages.shards import PieceDone
 from samestep.core.messages.workers import CarriedBytes, Crashing
 from samestep.core.reduce.combine import Bytes
+from samestep.core.reduce.work import has_failed
 from samestep.protocol.leader.proofs import TRUST, Evidence, evidence_of
 from samestep.protocol.member.following.parcels import Item
 from samestep.protocol.member.worker_run import WorkerRun
@@ -119,6 +120,7 @@ class Worker:
         self.carried: tuple[BlobId, Bytes] | None = None  # What it has given for `step`.
         self.modes = ""  # They came with `carried`.
         self._owes_carried, self._owed_shares = False, 0
+        self.has_other_bits = False  # For a committed slot, which it repeated as it followed.
         self._needs_witness = False  # It cannot finish a proof while it follows.
         self._owed_state: int | None = None  # The latest step whose state it has yet to send.
         self._unhurried = 0  # How many blocks of `job.unhurried()` it is in, on all its threads.
@@ -202,8 +204,9 @@ class Worker:
         assert self.run is not None and self.run.done is not None
         if self.run.assignment.proof is None:
             return
-        if evidence := evidence_of(self.run.done.findings.work, committed):
+        if evidence := evidence_of(work := self.run.done.findings.work, committed):
             self.weigh(evidence)
+            self.has_other_bits = evidence is Evidence.DIFFERED and not has_failed(work)
         else:  # The slot needs the result of a group, which no follower gets.
             self._needs_witness = True
 

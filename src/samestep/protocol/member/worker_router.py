@@ -1,5 +1,7 @@
 """Hands each message from a worker to the part of the member that it is for, and handles exits."""
 
+from collections import Counter
+
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Action
 from samestep.core.messages.evaluation import Evaluated, Wanted
@@ -30,6 +32,7 @@ from samestep.protocol.leader.carried import copy_will_do
 from samestep.protocol.leader.deadlines import LATE_DEADLINES, Wait
 from samestep.protocol.member.context import Context
 from samestep.protocol.member.heartbeats import Heartbeats
+from samestep.protocol.member.local_workers import MAX_CRASHES, MAX_KILLS
 from samestep.protocol.member.steps import Steps
 from samestep.protocol.member.worker import IllegalTransition, Worker
 
@@ -41,6 +44,8 @@ class WorkerRouter:
         self._failed: dict[Worker, Wait] = {}
         self._paused_at: dict[Worker, float] = {}
         self._blocked_handlers = 0
+        # Steps go on while a newcomer follows, so no two of its deaths need be at one step.
+        self._early_deaths: Counter[bool] = Counter()
 
     def tick(self) -> None:
         """Limits the waits to which none of the leader's deadlines applies."""
@@ -190,6 +195,10 @@ class WorkerRouter:
     def _died(self, worker: Worker, how: str, *, killed: bool, show_stack: bool = False) -> None:
         try:
             story = self._local_workers.died(worker, how, killed=killed, show_stack=show_stack)
+            if self._heartbeats.is_newcomer and self._context.follows:
+                self._early_deaths[killed] += 1
+                if (count := self._early_deaths[killed]) >= (MAX_KILLS if killed else MAX_CRASHES):
+                    raise MustHalt(Exit.FAILED, f"{story}. Its workers have died {count} times")
             self._heartbeats.abort(story)
         except MustHalt as halt:
             self._heartbeats.fail(halt)
