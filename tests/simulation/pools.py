@@ -4,6 +4,8 @@ The usual referee sees to the bits, and to it any halt but the finish is a failu
 that no odd machine has a part in a commit, and that no sound one is turned away.
 """
 
+from itertools import count
+
 from msgspec.structs import replace
 
 from samestep.core.entries import Commit, Policy
@@ -38,9 +40,8 @@ class Gate(Referee):
 class Machine(Agent):
     def __init__(self, job, home):
         self.oddity = job.next_oddity.pop(home.address, "")
+        self.folder = f"-{next(job.folders)}"
         super().__init__(job, home)
-        self.machine = replace(self.machine, home=f"{home.address}-{self.machine.id}")
-        self.member.context.me = self.machine
 
     def start(self, local_rank, rank, world_size):
         super().start(local_rank, rank, world_size)
@@ -60,7 +61,7 @@ class PoolJob(jobs.Job):
     AGENT, REFEREE = Machine, Gate
 
     def __init__(self, *arguments, **options):
-        self.next_oddity = {}
+        self.next_oddity, self.folders = {}, count()
         super().__init__(*arguments, **options)
 
     def left(self, agent, exit_order):

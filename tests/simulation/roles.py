@@ -28,6 +28,8 @@ _TICK_S = 0.05
 class Agent(Process):
     """Its own `MemberPort`, and that port's network and workers."""
 
+    folder = ""  # What tells it from earlier machines at its address.
+
     def __init__(self, job, home):
         super().__init__(job.world, home.address)
         self.job, self.home = job, home
@@ -35,7 +37,12 @@ class Agent(Process):
         self.network, self.workers, self.disk = self, self, Disk(self)
         cores = 2 if home.workers > 2 and not job.start.limit % 2 else 0
         self.machine = Machine(
-            next(job.ids), home.address, home.workers, home.address, home.zone, cores=cores
+            next(job.ids),
+            home.address,
+            home.workers,
+            home.address + self.folder,
+            home.zone,
+            cores=cores,
         )
         self.local_workers = {}
         self.written = {}  # By step, the shares of the update that its workers have written.
