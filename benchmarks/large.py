@@ -91,6 +91,7 @@ def commands(args, system: str, folder: Path) -> tuple[list[list[str]], list[lis
 
 def measure(args, system: str) -> Figures:
     environment = launch.environment() | {"SAMESTEP_SECRET": os.urandom(16).hex()}
+    environment |= {"SAMESTEP_MEMORY_MIB": str(args.mib)} if args.mib else {}
     cores = np.array(sorted(os.sched_getaffinity(0)))
     shares = np.array_split(np.resize(cores, max(len(cores), args.machines)), args.machines)
     with launch.scratch() as folder, open(folder / "log", "w") as log, ExitStack() as stack:
@@ -137,6 +138,7 @@ def main() -> None:
     parser.add_argument("--machines", type=int, default=8)
     parser.add_argument("--millions", type=float, default=100, help="of parameters")
     parser.add_argument("--mbit", type=int, help="cap each machine's link, each way. It needs root")
+    parser.add_argument("--mib", type=int, help="the memory that samestep is told each machine has")
     parser.add_argument("--rounds", type=int, default=1)
     parser.add_argument("--port", type=int, default=29500, help="the first of four")
     args, more = parser.parse_known_args()

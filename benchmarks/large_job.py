@@ -2,6 +2,9 @@
 
 Its embedding and its head are a third of it. Give it to `samestep run`, `launch` or `agent`. For a
 peer, give it to torchrun with --system. Rank 0 prints when each step ends.
+
+The compute is real, unless --simulate is given. Then no forward pass runs: a slot takes that many
+seconds, mostly asleep, and gives each tensor a dense gradient in the order of a backward pass.
 """
 
 import argparse
@@ -49,15 +52,44 @@ def loss_of(model, ids):
     return model(torch.from_numpy(tokens)).float()
 
 
+class Simulated(torch.autograd.Function):
+    """One tensor's link in a chain. Its gradient is its own values, moved along by `shift`."""
+
+    @staticmethod
+    def forward(context, loss, weights, shift, seconds):
+        context.given = weights.detach(), shift, seconds
+        return loss.clone()
+
+    @staticmethod
+    def backward(context, of_loss):
+        (weights, shift, seconds), began = context.given, time.perf_counter()
+        gradient = weights.flatten().roll(shift).view(weights.shape)
+        time.sleep(max(began + seconds - time.perf_counter(), 0))
+        return of_loss, gradient, None, None
+
+
+def simulated_loss(model, ids, seconds):
+    loss, size = torch.zeros(()), sum(each.numel() for each in model.parameters())
+    time.sleep(seconds / 3)
+    for each in model.parameters():
+        loss = Simulated.apply(loss, each, int(ids[0]), 2 / 3 * seconds * each.numel() / size)
+    return loss
+
+
 def samestep_steps(args, model):
     optimizer = torch.optim.AdamW(model.parameters(), **SETTINGS)
     state = {"model": model, "optimizer": optimizer}
     layout = {"slots": args.slots, "steps": args.steps, "balance": args.balance}
-    sharding = {"shard": True, "copies": args.copies} if args.system == "sharded" else {}
+    sharding = {"shard": True, "copies": args.copies, "round_sums": args.round_sums}
+    sharding = sharding if args.system == "sharded" else {}
+
+    def mean_loss(part):
+        if args.simulate is None:
+            return loss_of(model, part.ids)
+        return simulated_loss(model, part.ids, args.simulate)
+
     with samestep.join(MANIFEST, seed=SEED, global_batch=args.slots, state=state, **layout) as job:
-        for step, loss in samestep.torch.train(
-            job, model, optimizer, lambda part: loss_of(model, part.ids), CLIP, **sharding
-        ):
+        for step, loss in samestep.torch.train(job, model, optimizer, mean_loss, CLIP, **sharding):
             if step.number == args.checkpoint:
                 job.checkpoint("timed")
             report(job.rank, step.number, loss, step.metrics["grad_norm"])
@@ -119,6 +151,8 @@ if __name__ == "__main__":
     parser.add_argument("--steps", type=int, default=7)
     parser.add_argument("--copies", type=int, default=3, help="of the sharded state")
     parser.add_argument("--balance", action="store_true")
+    parser.add_argument("--round-sums", action="store_true")
+    parser.add_argument("--simulate", type=float, metavar="SECONDS", help="that a slot takes")
     parser.add_argument("--checkpoint", type=int, help="the step after which samestep saves one")
     given = parser.parse_args()
     gpt = make_model(given)

@@ -25,6 +25,8 @@ parser.add_argument("--copies", type=int, default=3)
 parser.add_argument("--named", type=int)
 parser.add_argument("--plain", action="store_true")
 parser.add_argument("--balance", action="store_true")
+parser.add_argument("--round-sums", action="store_true")
+parser.add_argument("--finish", action="store_true")
 options = parser.parse_args()
 
 SHAPES = {"table": (900, 64), "bias": (7,), "wide": (70_001,), "half": (300, 111), "scale": ()}
@@ -73,8 +75,9 @@ def body(step):
         passing("computing", step.number, step.rank)
         for name, start, values in windows(step.number, part):
             moments.contribute(part, name, values, start=start)
-        if part.slot % 2:
+        if part.slot % 2 or options.finish:
             moments.finish(part)
+        passing("given", step.number, f"slot{part.slot}")
     norm = moments.norm(step)
     passing("contributed", step.number, step.rank)
 
@@ -97,13 +100,23 @@ def plain_body(step):
         for name in weights:
             part.contribute(name, given[name])
             part.contribute(f"uses of {name}", used[name])
-    return {name: step.result(name) for name in weights if step.result(f"uses of {name}")}
+        if options.round_sums:
+            part.gather("leaves", given["half"])
+    sums = {name: step.result(name) for name in weights if step.result(f"uses of {name}")}
+    if options.round_sums:  # NumPy rounds each sum of two bfloat16 arrays.
+        nodes = list(step.result("leaves"))
+        while len(nodes) > 1:
+            pairs = zip(nodes[::2], nodes[1::2], strict=False)
+            nodes = [left + right for left, right in pairs] + nodes[len(nodes) // 2 * 2 :]
+        sums["half"] = nodes[0]
+    return sums
 
 
 if options.plain:
     moments = {name: first_state(values) for name, values in weights.items() if values.size}
 else:
-    moments = samestep.Sharded(weights, first, whole=["matrix"], copies=options.copies)
+    cut = {"whole": ["matrix"], "copies": options.copies, "round_sums": options.round_sums}
+    moments = samestep.Sharded(weights, first, **cut)
 data = samestep.Manifest.from_counts([1000])
 state = {"weights": weights, "moments": moments, "norms": []}
 settings = {"slots": options.slots, "steps": options.steps, "balance": options.balance}

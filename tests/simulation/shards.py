@@ -3,14 +3,14 @@
 A piece's state is a digest of its first state and of every sum that it has been updated with.
 """
 
-from functools import cache
+from functools import cache, partial
 from unittest.mock import patch
 
 import numpy as np
 from msgspec.structs import replace
 
 from samestep.core.blocks import block_of
-from samestep.core.entries import Checkpoint, Commit, Sharding, StateSource, View
+from samestep.core.entries import Checkpoint, Commit, Machine, Sharding, StateSource, View
 from samestep.core.errors import DataError
 from samestep.core.messages.agents import Action
 from samestep.core.messages.saving import Saved
@@ -20,6 +20,8 @@ from samestep.core.messages.shards import (
     NewWeights,
     PieceDone,
     PieceSum,
+    Room,
+    RoomWanted,
     Update,
     Writing,
 )
@@ -27,7 +29,7 @@ from samestep.core.messages.workers import Admit, Committed, Contribution
 from samestep.core.reduce.arithmetic import DTYPE_CODES, checksum
 from samestep.core.reduce.spec import Spec
 from samestep.core.shards.specs import GROUP, NORM, NORM_CALL, UPDATE_CALL, Specs
-from samestep.protocol.member.shards import moves
+from samestep.protocol.member.shards import moves, sums
 
 from . import job as jobs
 from . import roles
@@ -81,16 +83,22 @@ def weights_of(piece, state):
 
 
 class ShardedWorker(Worker):
+    def _join(self, joined):
+        self._say(joined)
+
     def _for_pieces(self, message, data):
         referee = self.job.referee
         match message:
             case Admit():
-                self._say(Declared(self.job.specs.sharding))
+                self._say(Declared(self.job.specs.sharding, PIECE_BYTES * len(LENGTHS)))
                 self._new = []
             case Build(piece):
                 require(self.step == 0, f"{self.address} built piece {piece} anew")
                 state = mixed(self.state, np.array(piece))
                 self._work(0.001, self._say, PieceDone(0, block_of(state)), state)
+            case Room(run) if self.go and run == self.go.run:
+                self._has_room = True
+                self._resume()
             case PieceSum():
                 self._sum = data
             case Update(piece, writing):
@@ -130,30 +138,49 @@ class ShardedWorker(Worker):
             state[:400] = new[:400]
         self._work(self.world.duration(0.02), end)
 
+    def _claims(self, go):
+        """It asks for room before each further slot, unless it has yet to end an earlier one."""
+        self._unended, given = [], []
+        for slots in super()._claims(go):
+            if not slots:
+                yield slots
+            for slot in slots or ():
+                self._has_room = not given or any(each < slot for each in self._unended)
+                if not self._has_room:
+                    self._say(RoomWanted(go.run, slot, 4 * sum(LENGTHS)))
+                while not self._has_room:
+                    yield None
+                yield [slot]
+                given.append(slot)
+                self._give(slot, blank=False)
+                if self.world.random.random() < self.job.withholds:
+                    self._unended.append(slot)
+                else:
+                    self._give(slot, blank=True)
+
+    def _give(self, slot, *, blank):
+        for piece in range(len(LENGTHS)):
+            values = gradient(self.step, slot, piece)
+            if (values is None) == blank:
+                spec = self.job.specs.sum(piece, self.go.assignment.slots)
+                values = np.empty(0, np.uint8) if blank else values
+                self._say(Contribution(self.go.run, spec, (slot, slot + 1)), values)
+
     def _after_parts(self, task, held):
-        step, specs, run = self.step, self.job.specs, self.go.run
-
-        def give(piece):
-            for slot in held:
-                values, spec = gradient(step, slot, piece), specs.sum(piece, task.slots)
-                values = np.empty(0, np.uint8) if values is None else values
-                self._say(Contribution(run, spec, (slot, slot + 1)), values)
-
-        pieces = range(len(LENGTHS))
+        step, run, pieces = self.step, self.go.run, range(len(LENGTHS))
+        if self._unended:
+            self.world.events["slot withheld in a wait"] += 1
+            yield from self._wait("seen")
+        for slot in self._unended:
+            self._give(slot, blank=True)
         flags = {
             x: np.uint8([gradient(step, x, each) is not None for each in pieces]) for x in held
         }
-        given = {piece for piece in pieces if any(each[piece] for each in flags.values())}
-        for piece in sorted(given):
-            give(piece)
         for name in calls(step):
             spec = Spec(*name, "max", "uint8", (len(pieces),), False, (), 0, task.slots)
             for slot in held:
                 self._say(Contribution(run, spec, (slot, slot + 1)), flags[slot])
             yield from self._wait(name[1], group=GROUP)
-            for piece in sorted({*specs.with_gradients(self._results[name[1]])} - given):
-                give(piece)
-                given.add(piece)
             if name == NORM_CALL:
                 yield from self._wait(NORM.key, group=GROUP)
                 sums = [x for piece in pieces if (x := total(step, task.slots, piece)) is not None]
@@ -196,6 +223,15 @@ class ShardDisk(BlockDisk):
 
 
 class ShardedAgent(Agent):
+    def __init__(self, job, home):
+        with patch.object(roles, "Machine", partial(Machine, memory=job.memory)):
+            super().__init__(job, home)
+
+    def from_worker(self, worker, message, *data):
+        super().from_worker(worker, message, *data)
+        workers = self.member.context.local_workers.all
+        self.world.events["worker held back"] += any(x.run and x.run.asks for x in workers)
+
     def start(self, local_rank, rank, world_size):
         self.local_workers[local_rank] = ShardedWorker(self, local_rank)
 
@@ -258,7 +294,8 @@ class ShardedReferee(Referee):
 class ShardedJob(jobs.Job):
     AGENT, REFEREE = ShardedAgent, ShardedReferee
 
-    def __init__(self, world, *, copies=None, **options):
+    def __init__(self, world, *, copies=None, memory=0, withholds=0, **options):
+        self.memory, self.withholds = memory, withholds
         self.copies = copies or world.random.choice([1, 2, 2, 3])
         self.specs = Specs(Sharding(1, LENGTHS, DTYPES, self.copies))
         super().__init__(world, **options | {"stateless": False})
@@ -268,6 +305,7 @@ class ShardFaults(StoreFaults):
     TRIGGERS = (
         *("Build", "Update", "PieceDone", "NewWeights", "ListRequest", "BlockList"),
         *("BlockRequest", "BlockPart", "Vote", "Directive", "Committed", "Stored"),
+        *("SubtreeOffer", "SubtreeWanted", "Withholding", "RoomWanted"),
     )
 
     def __init__(self, job, budget):
@@ -285,4 +323,7 @@ def with_pieces(*, is_shared):
 
 def simulate(world):
     with with_pieces(is_shared=world.random.random() < 0.5):
-        jobs.simulate(world, faults=ShardFaults, job_class=ShardedJob)
+        memory = world.random.choice([0, 10_000, 10_000, 30_000])
+        job = partial(ShardedJob, memory=memory, withholds=world.random.choice([0, 0.2]))
+        with patch.object(sums, "IN_FLIGHT_BYTES", world.random.choice([1, 1 << 20])):
+            jobs.simulate(world, faults=ShardFaults, job_class=job)

@@ -62,7 +62,7 @@ MUST_HAPPEN = {
     },
     "shards": {
         *("pieces moved", "pieces from a leaver", "pieces restored", "update written COPY"),
-        *("new world size", "lone survivor ahead"),
+        *("new world size", "lone survivor ahead", "worker held back", "slot withheld in a wait"),
     },
     "departures": {
         *("leave at no cost", "pieces from a machine with notice", "notice ran out"),

@@ -1,5 +1,7 @@
 """Sharded state needs no replay as long as each piece has one holder left."""
 
+from functools import partial
+
 import pytest
 
 from samestep.core.entries import Policy, StateSource
@@ -135,6 +137,9 @@ def test_a_slow_write_saves_the_pieces_of_its_own_step():
 
 def lose_a_machine_in_a_step_with_no_update(seed):
     job = begin(seed, 4, at=3, copies=2)
+    for agent in job.agents():  # So the step's sums end before the pieces have moved.
+        swarm = agent.member.context.swarm
+        swarm.receive = partial(agent.after, 0.1, swarm.receive)
     job.agents()[0].die()
     replays(job)
 

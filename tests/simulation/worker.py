@@ -9,6 +9,7 @@ from samestep.core.messages.agents import Action, Findings, LayerSettings
 from samestep.core.messages.gathering import BlobId
 from samestep.core.messages.meeting import Meet, Met
 from samestep.core.messages.metrics import MetricRows, RowsTaken
+from samestep.core.messages.shards import Declared
 from samestep.core.messages.workers import (
     Admit,
     Began,
@@ -53,7 +54,11 @@ class Worker(Process):
         self._results = {}
         self._inbox = deque()
         self._busy, self.idle_ticks = False, 0
-        self._work(self.world.duration(0.3), self._say, Joined(self.job.start))
+        self._work(self.world.duration(0.3), self._join, Joined(self.job.start))
+
+    def _join(self, joined):
+        self._say(Declared(None))
+        self._say(joined)
 
     @property
     def waits(self):

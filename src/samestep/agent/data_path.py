@@ -116,6 +116,7 @@ class ThreadedDataPath:
         if plan.spec.lasts and attempt != self._trimmed_in:
             self._trimmed_in = attempt  # The new weights need the room that the payloads had.
             self._loop.run_in_executor(None, trim_heap)
+            self._loop.run_in_executor(None, self._pool.trim)
         if self._pool.has(size) and not plan.spec.lasts:
             self._begin(running, attempt, plan, own, self._pool.allocate(size))
         else:  # Taking gigabytes of new memory can last longer than a heartbeat.

@@ -44,6 +44,7 @@ from samestep.system.event_loop import SteadyClock, collect_between_steps, run
 from samestep.system.linux import too_many_files
 from samestep.system.lock import lock_folder
 from samestep.system.log_files import LogFiles
+from samestep.system.memory_limit import memory_limit
 from samestep.system.notice import Notice
 from samestep.system.paths import Location
 from samestep.system.polling import BusyPoll
@@ -110,7 +111,9 @@ def serve(
         address = agent.network.address
         home = take_home(address.rpartition(":")[0], folder)
         cores = max(len(CORES) // threads, 1) if len(CORES) < workers * threads else 0
-        me = Machine(secrets.randbits(63), address, workers, home, zone, host_number, cores)
+        me = Machine(
+            secrets.randbits(63), address, workers, home, zone, host_number, cores, memory_limit()
+        )
         return await agent.serve(me, folder, policy, crew, run_number, quiet_end=quiet_end)
 
     try:

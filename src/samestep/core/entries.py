@@ -127,6 +127,7 @@ class Machine(Record, frozen=True):
     zone: str = ""  # Machines of one zone are near each other in the network.
     host_number: int = 0  # Its index in `--hosts`, if `launch` started it.
     cores: int = 0  # How many of its workers can compute at once, if that is not all of them.
+    memory: int = 0  # In bytes, if it is known.
 
 
 class StateSource(IntEnum):
@@ -140,10 +141,11 @@ class StateSource(IntEnum):
 class Sharding(Record, frozen=True):
     """How the program's `Sharded` is cut. See `core.shards.cut`."""
 
-    tensors: int  # A digest of their names, types and shapes, and of which are whole.
+    tensors: int  # A digest of their names, types and shapes, of which are whole, and of `rounds`.
     lengths: tuple[int, ...]  # Each piece's elements,
     dtypes: bytes  # and its type's code.
     copies: int  # How many machines are to hold each piece.
+    rounds: bool = False  # Whether every partial sum is rounded to its piece's type.
 
 
 class Placement(Record, frozen=True):

@@ -5,6 +5,7 @@ there it is the index among the others, the *contributors*.
 """
 
 from collections.abc import Collection
+from functools import cached_property
 from itertools import accumulate, chain, islice, zip_longest
 
 from msgspec.structs import replace
@@ -13,6 +14,7 @@ from samestep.core.entries import Machine, View
 from samestep.core.reduce import tree
 from samestep.core.reduce.teams import FEW_HOPS, Schedule
 from samestep.core.reduce.tree import Spans
+from samestep.core.shards.turns import in_turns
 from samestep.protocol.shared_slots import shared_slots
 
 VOTE_FAN_IN = 32
@@ -105,8 +107,10 @@ class MachineLayout:
         schedule: Schedule = FEW_HOPS,
         loads: bytes = b"",
         survivor: int | None = None,
+        width: int = 0,
     ) -> None:
-        self.given = slots, counts, following, schedule, loads, survivor
+        self.given = slots, counts, following, schedule, loads, survivor, width
+        self.width = width  # If the job balances and is sharded, see `core.shards.budget`.
         self.survivor = survivor  # As in `View`, while that rank waits.
         self.slots, self.counts, self.following = slots, counts, following
         self.view = among_contributors(view, following)
@@ -125,6 +129,8 @@ class MachineLayout:
             self.slots_by_place = shared_slots(
                 slots, view.machines, counts, following, schedule, loads
             )
+        if width:
+            self.slots_by_place = in_turns([*map(tree.size, self.slots_by_place)], width)
         self.own_slots = self.slots_by_place[self.place]
         sizes = zip(self.slots_by_place, self.view.machines, strict=True)
         # On a machine that is short of cores, the dealer may let some workers rest.
@@ -136,3 +142,11 @@ class MachineLayout:
             else slots_by_rank(slots, self.world_size, range(rank, rank + 1), survivor)
             for rank in self.ranks
         ]
+
+    def place_of(self, slot: int) -> int:
+        return self._places[slot]
+
+    @cached_property
+    def _places(self) -> dict[int, int]:
+        held = enumerate(self.slots_by_place)
+        return {slot: place for place, spans in held for span in spans for slot in range(*span)}

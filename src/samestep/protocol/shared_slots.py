@@ -16,7 +16,6 @@ from samestep.core.reduce.tree import Span, Spans
 
 _SMALLEST_TEAM = 4
 _MOST_COVERED = 1 / 3  # A zone covers for its own machines while no more of its workers follow.
-_ENDLESS = 1 << 62  # In a tree of so many leaves, the size of every subtree is a power of two.
 
 
 def even_counts(
@@ -99,7 +98,7 @@ def _aligned(free: Spans, counts: Sequence[int]) -> list[Spans]:
 
     If the slots are one subtree for each binary digit of their number, then so is each share.
     """
-    subtrees = sorted(tree.cover_all(free, _ENDLESS), key=lambda x: (x[1] - x[0], -x[0]))
+    subtrees = sorted(tree.cover_all(free, tree.ENDLESS), key=lambda x: (x[1] - x[0], -x[0]))
     found: list[list[Span]] = [[] for _ in counts]
     for power in reversed(range(max(counts).bit_length())):
         for spans, count in zip(found, counts, strict=True):

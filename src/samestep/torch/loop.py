@@ -37,6 +37,7 @@ def train(
     *,
     shard: bool = False,
     copies: int = 3,
+    round_sums: bool = False,  # See `Sharded` for what it gains, and why it is off.
     prepare: Prepare | None = None,
     preparers: int = PREPARERS,
 ) -> _Steps:
@@ -49,7 +50,8 @@ def train(
     `step.metrics["grad_norm"]` is their norm before clipping.
 
     With `shard`, the optimizer's state is cut into pieces that each lie on `copies` machines, and
-    a bfloat16 model has float32 master weights there. The norm is then that of `samestep.Sharded`.
+    a bfloat16 model has float32 master weights there. The norm is then that of `samestep.Sharded`,
+    and `round_sums` is as there.
     """
     body = _body(job, model, loss)
     if not isinstance(optimizer, Optimizer):
@@ -57,6 +59,8 @@ def train(
             f"optimizer must be a torch.optim.Optimizer, not a {type(optimizer).__name__}; "
             "the call is train(job, model, optimizer, loss)"
         )
+    if round_sums and not shard:
+        raise UsageError("round_sums needs shard=True")
     limit = _limit(clip)
     if any(scaler.is_enabled() for scaler in Inventory(model, body.state).scalers):
         raise UsageError("a GradScaler must make the update itself, so use `backward`, not `train`")
@@ -82,7 +86,9 @@ def train(
         job._loop.arrive()  # A restore needs the optimizer's own `state`.
         state = session().state
         assert state is not None
-        body.shards = ShardedOptimizer(model, optimizer, state, limit, copies)
+        body.shards = ShardedOptimizer(
+            model, optimizer, state, limit, copies, round_sums=round_sums
+        )
         job.shard(body.shards.sharded)
         yield from _steps(loop, sharded_update)
 

@@ -23,6 +23,7 @@ from samestep.core.errors import UsageError
 from samestep.core.reduce.combine import Bytes as Bytes
 from samestep.system import _forks
 from samestep.system.linux import memfd_create
+from samestep.system.memory_limit import memory_limit
 from samestep.system.written_pages import Writes, can_tell_writes
 
 MIN_SHARED_BYTES = 8 << 10
@@ -346,6 +347,12 @@ class Pool:
             if not self._step % _IDLE_STEPS:
                 self._drop_idle(before=self._step - _IDLE_STEPS)
 
+    def trim(self) -> None:
+        """Drops the free regions, if they are a large part of the machine's memory."""
+        with self._lock:
+            if sum(size * len(free) for size, free in self._free.items()) > _most_idle_bytes():
+                self._drop_idle(before=self._step + 1)
+
     def _take_unheld(self, free: deque[tuple[int, Region]]) -> tuple[int, Region] | None:
         """The last to have come back that nobody holds. The held ones wait for the next step."""
         while free:
@@ -373,6 +380,11 @@ class Pool:
             if not free and size not in self._sizes and size not in self._last_sizes:
                 del self._free[size]
         return dropped
+
+
+@cache
+def _most_idle_bytes() -> int:
+    return memory_limit() // 64
 
 
 def _new_region(size: int) -> Region:

@@ -132,7 +132,7 @@ class Job:
         """Whether the job had committed steps before this process joined it."""
         program = digest_of((start.command, sorted(own_files().reached.items())))
         self._evaluator = Evaluator(link, state, order.seed, program=program)
-        self._loop = Loop(link, admit, order, feed, state, self._evaluator, start.limit, snapshot)
+        self._loop = Loop(link, admit, order, feed, state, self._evaluator, start, snapshot)
         self._end = LoopEnd(link, self._loop)
 
     @property

@@ -15,8 +15,10 @@ import numpy as np
 from msgspec.structs import replace
 
 from samestep.core.blocks import BLOCK_BYTES
+from samestep.core.entries import Start
 from samestep.core.errors import JobFailed, UsageError
 from samestep.core.messages.agents import Action
+from samestep.core.messages.shards import Declared
 from samestep.core.messages.workers import Admit, Go, Left, PassFailed
 from samestep.core.order.order import Order
 from samestep.core.reduce.work import Work
@@ -35,6 +37,7 @@ from samestep.worker.seeding import loop_seed, seed_generators
 from samestep.worker.seen import seen
 from samestep.worker.self_check import SelfCheck
 from samestep.worker.session import Abandoned, Session
+from samestep.worker.sharded.fit import Crew
 from samestep.worker.sharded.sharded import Link, Sharded
 from samestep.worker.start.environment import with_files
 from samestep.worker.step import Step
@@ -59,7 +62,7 @@ class Loop:
         feed: Feed,
         state: State,
         evaluator: Evaluator,
-        limit: int,
+        start: Start,
         snapshot: Bytes | None,
     ) -> None:
         """`snapshot` came with `admit`. Unless it is of step 0, it waits for the loop to begin."""
@@ -77,8 +80,10 @@ class Loop:
         self.over = False  # The job has ended, or this worker waits for that.
         self.failure: BaseException | None = None  # Why this worker can never end the job.
         self._session, self._order, self._feed, self._state = session, order, feed, state
-        self._evaluator, self._step, self._limit = evaluator, admit.step, limit
-        self._begun, self._first_machines = False, admit.machines
+        self._evaluator, self._step, self._limit = evaluator, admit.step, start.limit
+        self._begun = self._has_declared = False
+        slots = start.settings.slots or admit.world_size
+        self._crew = Crew(admit.world_size, admit.machines, slots, start.balance)
         self._preparers: Preparers | None = None
         self._sharded: Link | None = None
         self._resumed_at, session.waited_s = time.perf_counter(), 0.0
@@ -139,7 +144,8 @@ class Loop:
             self._session.links = self.self_check.links
             self._session.reads_carried_data = self.self_check.reads_carried_data
             if self._sharded:
-                self._sharded.begin_loop(self._session, self._order.seed, self._first_machines)
+                self._sharded.begin_loop(self._session, self._order.seed, self._crew)
+                self._has_declared = True
             while not self.over:
                 # Nothing here refers to the last step's results, so their memory can be reused.
                 committed = self._next(body, collect)
@@ -203,6 +209,9 @@ class Loop:
             BodyRun(self._session, go).finish(replace(findings, broke=broke), 0.0)
 
     def _wait_for_go(self) -> Go:
+        if not self._has_declared:  # With `balance`, no slot is dealt before the agent knows.
+            self._session.queue(Declared(None))
+            self._has_declared = True
         while not isinstance(go := self._session.receive()[0], Go):
             pass  # Results for a run that was abandoned.
         seen.finished = go.assignment.action is Action.FINISH

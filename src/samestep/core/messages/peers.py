@@ -6,6 +6,7 @@ from samestep.core.messages.blocks import OfBlocks
 from samestep.core.messages.following import OfFollowing
 from samestep.core.messages.gathering import BlobOffer
 from samestep.core.reduce.spec import Spec
+from samestep.core.reduce.tree import Span
 
 
 class Greeting(Record, frozen=True, tag=True):
@@ -40,6 +41,39 @@ class Started(Record, frozen=True, tag=True):
     spec: Spec
 
 
-OfAttempt = Chunk | Started | Packed | Vote | BlobOffer
+class SubtreeOffer(Record, frozen=True, tag=True):
+    """To a piece's owner: the sum of these slots is ready. With no bytes, it is all zeros."""
+
+    view: int
+    step: int
+    cut: int  # `Specs.digest`.
+    piece: int
+    span: Span
+    size: int
+
+
+class SubtreeWanted(Record, frozen=True, tag=True):
+    """The owner has room for it now."""
+
+    view: int
+    step: int
+    piece: int
+    span: Span
+
+
+class Withholding(Record, frozen=True, tag=True):
+    """Whether a worker of that machine waits with gradients still to give.
+
+    A machine first says so once its workers have the state.
+    """
+
+    view: int
+    step: int
+    place: int
+    changes: int  # How often the answer has changed. It is yes while this is odd.
+
+
+OfSums = SubtreeOffer | SubtreeWanted | Withholding
+OfAttempt = Chunk | Started | OfSums | Packed | Vote | BlobOffer
 FromPeer = OfAttempt | OfFollowing | OfBlocks
 BetweenAgents = Greeting | Directive | FromPeer

@@ -7,9 +7,22 @@ from samestep.core.entries import Record, Sharding
 
 
 class Declared(Record, frozen=True, tag=True):
-    """From a worker, as its loop begins: the program has a `Sharded`."""
+    """From a worker, as its loop begins: how its `Sharded` is cut, if it has one."""
 
-    sharding: Sharding
+    sharding: Sharding | None
+    state_bytes: int = 0  # Of all the pieces. It may be left at 0 where memory is ample.
+
+
+class RoomWanted(Record, frozen=True, tag=True):
+    """The worker has given all its slots below this one, and waits for `Room` to begin it."""
+
+    run: int
+    slot: int
+    needs: int  # The bytes that its partial sums will take meanwhile.
+
+
+class Room(Record, frozen=True, tag=True):
+    run: int
 
 
 class Build(Record, frozen=True, tag=True):
@@ -61,5 +74,5 @@ class HeldPieces(Record, frozen=True):
     updates: bool | None  # Whether the body called `update`. None if no worker here ran it.
 
 
-ToHolder = Build | PieceSum | Update | NewWeights
-FromHolder = Declared | PieceDone
+ToHolder = Build | PieceSum | Update | NewWeights | Room
+FromHolder = Declared | PieceDone | RoomWanted

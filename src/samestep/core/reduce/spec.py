@@ -28,6 +28,9 @@ The key is empty only in a note of the library's own, whose topic takes the grou
 KEY_LIST: Name = ("", "")
 """Where `map_reduce` lists its keys for ranks that have no records."""
 
+NEW_WEIGHTS = "new weights"
+"""The key under which a piece's owner publishes them."""
+
 
 class Spec(Record, frozen=True, cache_hash=True, dict=True):
     group: str
@@ -76,7 +79,7 @@ class Spec(Record, frozen=True, cache_hash=True, dict=True):
     @property
     def lasts(self) -> bool:
         """Whether workers keep the result's very memory, which must then never be used again."""
-        return self.piece is not None and self.copies
+        return self.piece is not None and self.key == NEW_WEIGHTS
 
     def members_below(self, slot: int) -> int:
         if not self.members:

@@ -18,6 +18,9 @@ Span = tuple[int, int]
 Spans = tuple[Span, ...]
 """Runs of leaves or of slots that do not overlap, from left to right."""
 
+ENDLESS = 1 << 62
+"""In a tree of so many leaves, the size of every subtree is a power of two."""
+
 
 def cut(total: int, parts: int, index: int) -> range:
     """Run `index` of `parts` consecutive runs. Sizes differ by at most one, larger first."""
@@ -40,9 +43,15 @@ def cover(start: int, stop: int, leaves: int) -> tuple[Span, ...]:
     return tuple(spans)
 
 
-def cover_all(spans: Iterable[Span], leaves: int) -> Spans:
-    """The fewest whole subtrees that make up these runs, which may come in any order."""
-    return tuple(each for run in joined(spans) for each in cover(*run, leaves))
+def cover_all(spans: Iterable[Span], leaves: int, widest: int = 0) -> Spans:
+    """The fewest whole subtrees that make up these runs, which may come in any order.
+
+    `widest`, a power of two, limits their leaves.
+    """
+    subtrees = tuple(each for run in joined(spans) for each in cover(*run, leaves))
+    if not widest:
+        return subtrees
+    return tuple((at, min(at + widest, x[1])) for x in subtrees for at in range(*x, widest))
 
 
 def joined(spans: Iterable[Span]) -> Spans:

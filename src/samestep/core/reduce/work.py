@@ -27,6 +27,8 @@ class Work:
 
     def add_sent(self, spec: Spec, listing: bytes, span: Span, data: Bytes) -> None:
         """Adds a contribution as it is sent to the agent."""
+        if spec.piece is not None and not data.size:
+            return
         if not listing:
             self.add(spec.name, data)
             return

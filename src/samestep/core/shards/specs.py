@@ -12,7 +12,8 @@ import numpy as np
 from samestep.core.entries import Sharding, digest_of
 from samestep.core.reduce.arithmetic import DTYPES
 from samestep.core.reduce.combine import Bytes
-from samestep.core.reduce.spec import Name, Op, Spec
+from samestep.core.reduce.spec import NEW_WEIGHTS, Name, Op, Spec
+from samestep.core.reduce.tree import Span
 
 GROUP = "(sharded)"
 NORM_CALL: Name = GROUP, "call of norm"
@@ -32,12 +33,22 @@ class Specs:
         self._dtypes = [list(DTYPES)[code] for code in sharding.dtypes]
 
     def sum(self, piece: int, slots: int) -> Spec:
-        """It goes from the slots to the piece's holders."""
-        return self._of_piece(piece, "sum", slots)
+        """Workers contribute to it. Their agents then send `subtree` and `total`."""
+        return self._of_piece(piece, f"piece {piece}", "sum", slots)
+
+    def subtree(self, piece: int, span: Span, size: int) -> Spec:
+        """It goes from the machine that has those slots to the piece's owner."""
+        return Spec(
+            self.group, "", "broadcast", "uint8", (size,), False, (span,), 0, 1, piece=piece
+        )
+
+    def total(self, piece: int) -> Spec:
+        """It goes from the piece's owner to its holders."""
+        return self._of_piece(piece, "total", "broadcast", 1)
 
     def weights(self, piece: int) -> Spec:
         """They go from the piece's owner to every machine."""
-        return self._of_piece(piece, "broadcast", 1)
+        return self._of_piece(piece, NEW_WEIGHTS, "broadcast", 1)
 
     def squares(self, seats: int) -> Spec:
         """Each seat gives the sums of squares of the pieces that it owns, and zeros."""
@@ -48,8 +59,8 @@ class Specs:
         """The pieces that have one. A call's result begins with a byte for each piece."""
         return list(np.flatnonzero(call[: len(self._dtypes)]).tolist())
 
-    def _of_piece(self, piece: int, op: Op, leaves: int) -> Spec:
-        key, dtype, shape = f"piece {piece}", self._dtypes[piece], (self.sharding.lengths[piece],)
+    def _of_piece(self, piece: int, key: str, op: Op, leaves: int) -> Spec:
+        dtype, shape = self._dtypes[piece], (self.sharding.lengths[piece],)
         return Spec(self.group, key, op, dtype, shape, False, (), 0, leaves, piece=piece)
 
 

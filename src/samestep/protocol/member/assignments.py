@@ -174,7 +174,7 @@ class Assignments:
             slots = self._grant(worker, self._port.now(), settle=claim.settle)
             if not (claim.lingers and slots.lingers and not slots.spans):
                 self._port.workers.send(worker.local_rank, slots)
-            elif worker.run.contributions:
+            elif worker.run.may_linger:
                 worker.run.linger()
             else:  # It may contribute only after its loop, so there is nothing to wait for.
                 self._port.workers.send(worker.local_rank, worker.run.close())
@@ -204,7 +204,7 @@ class Assignments:
         taken = {worker.local_rank: worker.run.slots for worker in workers if worker.run}
         closed = [x.local_rank for x in workers if x.absent or (x.run and not x.run.takes_slots)]
         cores = layout.view.machines[layout.place].cores
-        self._local_workers.dealer.deal(layout.own_slots, taken, closed, cores)
+        self._local_workers.dealer.deal(layout.own_slots, taken, closed, cores, layout.width)
         free = size(layout.own_slots) - sum(map(size, taken.values()))
         owed = len(self._local_workers.present) - len(taken) if layout.all_work else 0
         return free >= owed and (not free or len(closed) < len(workers))

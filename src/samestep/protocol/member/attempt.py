@@ -65,10 +65,10 @@ class Attempt:
         self.step = step
         self.vote: Vote | None = None
         self.for_followers: list[Item] = []  # With `balance`, the results that reach every rank.
-        self.exchange = Exchange(port, plans, step, self._reduced, local_workers.spend)
+        self.exchange = Exchange(port, plans, step, self._reduced)
         self.packs = Packs(port.network, layout, step, self.exchange, self._pack_reduced, backlog)
         self.shards = ShardedStep(
-            port, local_workers, pieces, layout, self.exchange, backlog, self._reduced
+            port, local_workers, pieces, plans, self.exchange, backlog, self._reduced
         )
         self.accepts = self.shards.accepts
         self._port, self._local_workers = port, local_workers
@@ -140,6 +140,7 @@ class Attempt:
             run.end_wait_if_delivered()
         if run is not None and run.lingering and run.waiting is None:
             self._port.workers.send(worker.local_rank, run.close())
+        self.shards.review_room()
 
     def deliver(self, worker: Worker) -> None:
         """Sends the worker its results. They are held back until now so as to wake it less."""
@@ -247,7 +248,7 @@ class Attempt:
             awaiting_state=self._is_short
             or self._is_gathering()
             or self.shards.awaits_pieces
-            or any(x.run and x.run.waiting == NORM.name for x in workers)
+            or any(x.run and (x.run.asks or x.run.waiting == NORM.name) for x in workers)
             or any(x.run.lingering if x.run else not x.exited for x in workers),
             held=held,
             threads_at_work=any(

@@ -6,12 +6,16 @@ sum, so that a worker can add them up by itself. The less slots' times vary, the
 subtrees are at first. They shrink to single slots, so that all workers end at about the same time.
 Here a worker is just its local rank.
 
+In a sharded job, each claim instead gets the lowest slots that are left, so that few partial sums
+wait for a neighbour.
+
 If workers outnumber cores, some may sit a step out, so that every round fills the cores. Ten slots
 on eight workers and four cores take the time of twelve, but on five workers they take that of ten.
 """
 
 from collections import deque
 from collections.abc import Collection, Mapping
+from itertools import cycle
 
 from samestep.core.reduce import tree
 from samestep.core.reduce.spec import runs
@@ -32,13 +36,19 @@ class Dealer:
         self._resting: set[int] = set()  # Workers that get no slot in this step.
         self._unserved: set[int] = set()  # Workers that are owed a first slot.
         self._latest: dict[int, tuple[float, int]] = {}  # When a worker got slots, and how many.
+        self._width = 0  # In a sharded job, the most slots in one claim.
 
     def deal(
-        self, slots: Spans, taken: Mapping[int, Spans], closed: Collection[int], cores: int = 0
+        self,
+        slots: Spans,
+        taken: Mapping[int, Spans],
+        closed: Collection[int],
+        cores: int = 0,
+        width: int = 0,
     ) -> None:
         """Shares out the slots that are not `taken`. The `closed` workers will take no more.
 
-        `cores` is as in `Machine`.
+        `cores` is as in `Machine`, and `width` as in `MachineLayout`.
         """
         gone = {slot for spans in taken.values() for span in spans for slot in range(*span)}
         free = [slot for span in slots for slot in range(*span) if slot not in gone]
@@ -52,6 +62,13 @@ class Dealer:
         self._unserved, self._latest = self._open - taken.keys(), {}
         self._shares = [deque() for _ in workers]
         order = sorted(self._open, key=lambda worker: (worker in taken, worker))
+        each = max(min(width, len(free)) // max(len(order), 1), 1)
+        self._width = width and 1 << each.bit_length() - 1
+        if width:
+            blocks = tree.cover_all(runs(free), tree.ENDLESS, self._width)
+            for worker, block in zip(cycle(order), blocks):
+                self._shares[worker].extend(range(*block))
+            return
         for turn, worker in enumerate(order):
             self._shares[worker].extend(free[at] for at in tree.cut(len(free), len(order), turn))
 
@@ -131,8 +148,12 @@ class Dealer:
 
     def _take_block(self, worker: int, now: float) -> list[int]:
         """Takes a subtree from its own share, or else from the share that would take longest."""
-        most = self._most(worker, now)
-        if own := self._shares[worker]:
+        most, own = self._most(worker, now), self._shares[worker]
+        if self._width:
+            left = {at: self._spare(at) for at in range(len(self._shares)) if self._spare(at)}
+            lowest = min(left, key=lambda at: self._shares[at][0], default=worker)
+            most, own = min(most, self._width, left.get(lowest, 0)), self._shares[lowest]
+        if own:
             size = 1
             while 2 * size <= min(most, len(own)) and _is_subtree(
                 own[0], own[2 * size - 1], 2 * size

@@ -20,13 +20,11 @@ from samestep.protocol.member.reduction import Reduction
 from samestep.protocol.ports import MemberPort, RunningReduction
 
 TIMED_BYTES = 256 << 10  # If a step's slices are smaller, their time is latency and not bandwidth.
+_NOTHING: Bytes = np.empty(0, np.uint8)
 
 
 class Exchange:
-    """`on_result(spec, data, checksum)` is called once for each reduction that completes.
-
-    `on_spent(spec)` is called when a piece's large reduction has let go of its contributions.
-    """
+    """`on_result(spec, data, checksum)` is called once for each reduction that completes."""
 
     def __init__(
         self,
@@ -34,12 +32,10 @@ class Exchange:
         plans: Plans,
         step: int,
         on_result: Callable[[Spec, Bytes, int], None],
-        on_spent: Callable[[Spec], None],
     ) -> None:
         self._port, self._plans, self._layout = port, plans, plans.layout
         self._attempt = plans.layout.view.number, step
         self._on_result: Callable[[Spec, Bytes, int], None] | None = on_result
-        self._on_spent = on_spent
         self._own: defaultdict[Spec, dict[Span, Bytes]] = defaultdict(dict)
         self._own_leaves: Counter[Spec] = Counter()
         self._small: dict[Spec, Reduction] = {}
@@ -86,6 +82,20 @@ class Exchange:
         if self._own_leaves[spec] == plan.own_leaves:
             self._start(plan)
 
+    def send(self, spec: Spec, data: Bytes, sent: Callable[[], None]) -> None:
+        """Sends a piece's subtree to its owner, and calls `sent` once it has let go of `data`."""
+
+        def spent() -> None:
+            self._running.pop(spec).cancel()
+            sent()
+
+        plan, own, done = self._plans.plan(spec), {(0, 1): data}, partial(self._done, spec)
+        if plan.large:
+            self._running[spec] = self._port.data.start(self._attempt, plan, own, done, spent)
+        else:
+            Reduction(self._port, self._attempt, plan, done).start(own)
+            sent()
+
     def withdraw(self, spec: Spec) -> dict[Span, Bytes]:
         """Gives back this machine's contributions to a reduction that can never complete."""
         self._small.pop(spec, None)
@@ -114,7 +124,7 @@ class Exchange:
             for machine in plan.to_tell:
                 self._port.network.to_peer(machine, Started(*self._attempt, plan.spec))
             done = partial(self._done, plan.spec)
-            spent = None if plan.spec.piece is None else partial(self._spent, plan.spec)
+            spent = partial(self._spent, plan.spec) if own and plan.spec.piece is not None else None
             self._note(plan, self._port.data.start(self._attempt, plan, own, done, spent))
         else:
             small = self._small_one(plan)
@@ -135,11 +145,15 @@ class Exchange:
 
     def _spent(self, spec: Spec) -> None:
         del self._own[spec]
-        self._on_spent(spec)
 
     def _done(self, spec: Spec, result: Bytes, checksum: int) -> None:
         if self._small.pop(spec, None):
             self._finished[spec] = result
             del self._running[spec]
+        if spec.piece is not None and spec.members:  # A subtree is freed once it has been added.
+            self._finished[spec] = _NOTHING
+            self._own.pop(spec, None)
+            if running := self._running.pop(spec, None):
+                running.cancel()
         if self._on_result is not None:
             self._on_result(spec, result, checksum)

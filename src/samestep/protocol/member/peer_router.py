@@ -14,7 +14,15 @@ from samestep.core.messages.agents import Packed, Vote
 from samestep.core.messages.blocks import OfBlocks
 from samestep.core.messages.following import Fetch, FetchSoon, Gone, Piece, StateAt
 from samestep.core.messages.gathering import BlobOffer
-from samestep.core.messages.peers import Chunk, FromPeer, OfAttempt, Started
+from samestep.core.messages.peers import (
+    Chunk,
+    FromPeer,
+    OfAttempt,
+    Started,
+    SubtreeOffer,
+    SubtreeWanted,
+    Withholding,
+)
 from samestep.core.reduce.combine import Bytes
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.member.backlog import Backlog
@@ -77,6 +85,12 @@ class PeerRouter:
             match message:
                 case Chunk() | Started() if current and attempt and attempt.accepts(message.spec):
                     attempt.exchange.receive(message, payload)
+                case SubtreeOffer() | SubtreeWanted() | Withholding() if (
+                    current and attempt and attempt.shards.knows(message)
+                ):
+                    attempt.shards.hear(message)
+                    if isinstance(message, Withholding):
+                        self._advance()
                 case Packed() if current and attempt:
                     attempt.packs.hear(message)
                 case Vote() if current and attempt:

@@ -71,6 +71,9 @@ class Plans:
 
     def plan(self, spec: Spec) -> Plan:
         """The plan for a spec, whose result must be one that this machine gets."""
+        if spec.piece is not None and spec.members:  # There are too many of these to keep.
+            sender, owner = self.layout.place_of(spec.members[0][0]), self.holders(spec.piece)[0]
+            return self._plan_for_piece(spec, [owner, sender], source=1)
         plan = self._plans.get(spec)
         if plan is None:
             if len(self._plans) == _MAX_PLANS:
@@ -78,15 +81,22 @@ class Plans:
             plan = self._plans[spec] = self._make_plan(spec)
         return plan
 
+    def holders(self, piece: int) -> tuple[int, ...]:
+        placement = self._placement()
+        assert placement is not None
+        return holders_of(placement, piece)
+
     def _make_plan(self, spec: Spec) -> Plan:
         layout = self.layout
+        if spec.piece is not None and spec.piece != EVERY_PIECE:
+            holders, count = self.holders(spec.piece), len(layout.seats)
+            in_turn = [(holders[0] + turn) % count for turn in range(count)]
+            return self._plan_for_piece(spec, in_turn if spec.lasts else holders, source=0)
         places = [place for place, held in enumerate(layout.slots_by_place) if spec.reaches(held)]
         spans = [spec.leaves_of(layout.slots_by_place[place]) for place in places]
         if spec.piece is not None:
             placement = self._placement()
             assert placement is not None
-            if spec.piece != EVERY_PIECE:
-                return self._plan_for_piece(spec, spans, holders_of(placement, spec.piece))
             leaves = {place: ((seat, seat + 1),) for seat, place in enumerate(placement.seats)}
             spans = [leaves.get(place, ()) for place in places]
         me, how = places.index(layout.place), combiner(spec)
@@ -114,26 +124,23 @@ class Plans:
             to_tell=[machines[place] for place in _to_tell(spans, me)],
         )
 
-    def _plan_for_piece(self, spec: Spec, spans: list[Spans], holders: Sequence[int]) -> Plan:
-        """Its owner adds up its sum for the holders, and sends its weights to all."""
-        me, owner, how, count = self.layout.place, holders[0], combiner(spec), len(spans)
-        receivers = [(owner + turn) % count for turn in range(count)] if spec.copies else holders
-        if spec.copies:
-            spans = [((0, 1),) if place == owner else () for place in range(count)]
-        salt = digest_of(spec.name)
+    def _plan_for_piece(self, spec: Spec, places: Sequence[int], *, source: int) -> Plan:
+        """The first place is the owner's. It gets a copy from the `source`, or gives one to all."""
+        me, how = places.index(self.layout.place), combiner(spec)
+        machines = [self.layout.view.machines[place] for place in places]
+        spans = [((0, 1),) if at == source else () for at in range(len(places))]
+        receivers, salt = range(1 if source else len(places)), digest_of(spec)
         return Plan(
             spec=spec,
-            machines=list(self.layout.view.machines),
+            machines=machines,
             me=me,
             own_leaves=tree.size(spans[me]),
-            routes=schedule.star(
-                how.elements, how.itemsize, spans, spec.leaves, me, receivers, salt
-            ),
+            routes=schedule.star(how.elements, how.itemsize, spans, 1, me, receivers, salt),
             combiner=how,
             balanced=False,
             team=(),
-            large=_is_large(spec, how, count),
-            to_tell=[],
+            large=_is_large(spec, how, len(places)),
+            to_tell=[] if me or source or spec.lasts else machines[1:],
             receives=me in receivers,
         )
 

@@ -55,6 +55,11 @@ class StateTransfer:
         return self._is_comparing or self._swarm.is_at_work
 
     @property
+    def has_copy(self) -> bool:
+        """Whether it holds the state, or soon will."""
+        return self._asked or self._state is not None
+
+    @property
     def reading_s(self) -> float:
         return self._swarm.reading_s
 
@@ -66,7 +71,7 @@ class StateTransfer:
         """Frees the state, if every worker here has it. Call it once all other machines have it."""
         if self._state is not None and all(x.step is not None for x in self._local_workers.all):
             self._state, self._asked, self._offers = None, False, False
-            self._swarm.drop(self._label)
+            self._swarm.take(self._label)
 
     def give(self, taker: Callable[[Bytes], None]) -> None:
         """Hands the state to `taker` now, or once `advance` has obtained it."""

@@ -10,7 +10,7 @@ from samestep.core.messages.agents import Action, Findings
 from samestep.core.messages.workers import Committed
 from samestep.core.reduce.spec import Name
 from samestep.protocol.halt import MustHalt
-from samestep.protocol.layout import MachineLayout, contributors
+from samestep.protocol.layout import MachineLayout, among_contributors, contributors
 from samestep.protocol.member.assignments import WouldRepeat
 from samestep.protocol.member.attempt import Attempt
 from samestep.protocol.member.backlog import Backlog
@@ -138,8 +138,8 @@ class Steps:
         context.moves.advance()
         self.checkpoints.advance()
         if context.attempt is not None:
-            if context.transfer is not None and context.attempt.shards.all_have_computed:
-                context.transfer.release()  # The new weights need its room.
+            if context.transfer is not None and context.attempt.shards.all_have_state:
+                context.transfer.release()  # The partial sums need its room.
             context.attempt.try_vote()
 
     @property
@@ -273,6 +273,17 @@ class Steps:
         )
         return context.transfer
 
+    def _width(self, view: View) -> int | None:
+        """As in `MachineLayout`. None until a worker has said whether it has a `Sharded`."""
+        directive, pieces = self._context.directive, self._context.pieces
+        if directive.counts is None:
+            return 0
+        if pieces.specs is not None:
+            return pieces.budget(
+                among_contributors(view, directive.following), directive.slots
+            ).width
+        return 0 if pieces.is_declared or (view.start and view.shards is None) else None
+
     def _run(self, view: View, place: int) -> None:
         """Starts the body on the workers that are ready, and the attempt if there is none yet."""
         context = self._context
@@ -283,7 +294,9 @@ class Steps:
             self._heartbeats.abort("a restored worker has no witness")
             return
         shared = directive.counts, directive.following, directive.routing.schedule, directive.loads
-        wanted = directive.slots, *shared, view.survivor if step < view.ahead else None
+        if (width := self._width(view)) is None:
+            return
+        wanted = directive.slots, *shared, view.survivor if step < view.ahead else None, width
         if self._plans is None or self._plans.layout.given != wanted:
             self._plans = Plans(
                 MachineLayout(view, place, *wanted), lambda: context.pieces.placement
@@ -303,6 +316,7 @@ class Steps:
                 Backlog(self._port, context.note_progress),
                 lambda: self.checkpoints.holds_vote,
             )
+            attempt.shards.has_copy = lambda: bool(context.transfer and context.transfer.has_copy)
             attempt.shards.doubts = step == view.start or directive.witness is not None
         saves_soon = (
             1 if self.supplier.gives_soon else self.checkpoints.saves_soon(plans.layout.view)

@@ -400,7 +400,7 @@ class Worker:
             return True
         if self.run is None:
             return self.phase is Phase.JOINING
-        return self.run.waiting is not None or self.run.done is not None
+        return any(each is not None for each in (self.run.waiting, self.run.done, self.run.asks))
 
     @property
     def busy(self) -> bool:

@@ -7,7 +7,7 @@ from samestep.core.messages.agents import Action
 from samestep.core.messages.evaluation import Evaluated, Wanted
 from samestep.core.messages.meeting import Meet
 from samestep.core.messages.metrics import RowsTaken
-from samestep.core.messages.shards import Declared, FromHolder, PieceDone
+from samestep.core.messages.shards import Declared, FromHolder, PieceDone, RoomWanted
 from samestep.core.messages.workers import (
     Began,
     CarriedBytes,
@@ -97,7 +97,7 @@ class WorkerRouter:
                 context.assignments.claim(worker, message)
                 if context.attempt is not None:
                     context.attempt.deliver_if_awaited(worker)
-            case Declared() | PieceDone():
+            case Declared() | PieceDone() | RoomWanted():
                 self._from_holder(worker, message, data)
             case Meet():
                 context.meetings.arrive(worker, message, data)
@@ -169,8 +169,11 @@ class WorkerRouter:
     def _from_holder(self, worker: Worker, message: FromHolder, data: Bytes) -> None:
         try:
             if isinstance(message, Declared):
-                self._context.pieces.declare(message.sharding)
+                self._context.pieces.declare(message)
                 self._steps.advance()
+            elif isinstance(message, RoomWanted):
+                if (run := worker.own_run) and run.number == message.run:
+                    run.asks = message
             else:
                 worker.end_errand(message, data)
         except MustHalt as halt:

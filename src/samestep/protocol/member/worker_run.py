@@ -12,6 +12,7 @@ from math import inf
 
 from msgspec.structs import replace
 
+from samestep.core.messages.shards import RoomWanted
 from samestep.core.messages.workers import Assignment, Contribution, Done, Slots, Waiting
 from samestep.core.reduce import packing
 from samestep.core.reduce.combine import Bytes
@@ -33,6 +34,9 @@ class WorkerRun:
     contributions: list[tuple[Contribution, Bytes | None]] = field(default_factory=list)
     keeps_all: bool = False  # Whether the body may not run again.
     is_spent: bool = False
+    leaves_given: int = 0  # To all the pieces.
+    asks: RoomWanted | None = None  # Set while it waits for room,
+    needs: int = 0  # and the bytes that it was last granted.
     delivered: set[Name] = field(default_factory=set)  # The results that it has been sent.
     waiting: Name | None = None  # The result that it is waiting for.
     threaded: bool = False  # See `Waiting`.
@@ -54,7 +58,9 @@ class WorkerRun:
             return False
         match message:
             case Contribution(spec=spec):
-                if spec.piece is not None and not self.keeps_all:
+                if spec.piece is not None:
+                    self.leaves_given += message.span[1] - message.span[0]
+                if spec.piece is not None and data.size and not self.keeps_all:
                     self._by_piece.setdefault(spec, []).append(len(self.contributions))
                 self.contributions.append((message, data))
             case Done():
@@ -96,9 +102,14 @@ class WorkerRun:
     def linger(self) -> None:
         """The result of its last contribution will show that no machine has slots to cover."""
         self.lingering = True
-        last, _ = self.contributions[-1]
+        last = next(each for each, _ in reversed(self.contributions) if each.spec.piece is None)
         names = packing.described(last.listing).places if last.listing else (last.spec.name,)
         self.waiting = next(iter(names))
+
+    @property
+    def may_linger(self) -> bool:
+        """Whether it has contributed to any result that will come to it."""
+        return any(each.spec.piece is None for each, _ in reversed(self.contributions))
 
     def stop_lingering(self) -> None:
         self.lingering, self.waiting = False, None

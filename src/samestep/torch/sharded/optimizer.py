@@ -29,7 +29,14 @@ from samestep.worker.step import Part, Step
 
 class ShardedOptimizer:
     def __init__(
-        self, model: nn.Module, optimizer: Optimizer, state: State, clip: float | None, copies: int
+        self,
+        model: nn.Module,
+        optimizer: Optimizer,
+        state: State,
+        clip: float | None,
+        copies: int,
+        *,
+        round_sums: bool = False,
     ) -> None:
         self._model, self._optimizer, self._clip = model, optimizer, clip
         self._norm, self._factor = 0.0, 1.0  # Of the last run.
@@ -51,7 +58,15 @@ class ShardedOptimizer:
         self._weights = {name: parameters.weights_of(x, name) for x, name in names.items()}
         self._forms = list(map(_form, names))
         whole = list(self._weights) if update.is_whole else []
-        self.sharded = Sharded(self._weights, update.first, whole=whole, copies=copies)
+        frozen = [name for each, name in names.items() if not each.requires_grad]
+        self.sharded = Sharded(
+            self._weights,
+            update.first,
+            whole=whole,
+            frozen=frozen,
+            copies=copies,
+            round_sums=round_sums,
+        )
         self._state = optimizer.state = absent.AbsentState(dict, optimizer.state)
         self._state.sharded = names
 

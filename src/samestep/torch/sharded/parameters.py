@@ -1,6 +1,7 @@
 """The parameters whose state is sharded: those of the model that the optimizer has.
 
-Frozen ones count too. The pieces must not depend on anything that training can change.
+Frozen ones count too, since the cut must not depend on anything that training can change. But they
+get their state only when they are thawed.
 """
 
 from typing import Any

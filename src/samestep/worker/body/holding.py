@@ -15,12 +15,14 @@ class Holding:
         self._last_rank: range | None = None
         self.slots: Sequence[int] = []  # In the order in which they are computed.
         self.spans: Spans = ()
+        self.subtrees: Spans = ()  # Those that it adds up.
         self.complete, self.lingers = True, False
         if go.first is None:
             self.slots = self.likely = tree.cut(
                 assignment.slots, assignment.world_size, assignment.rank
             )
             self.spans = tree.joined([(self.likely.start, self.likely.stop)])
+            self.subtrees = tree.cover_all(self.spans, self._slots)
             self._last_rank = tree.cut(
                 assignment.slots, assignment.world_size, assignment.world_size - 1
             )
@@ -31,6 +33,7 @@ class Holding:
     def add(self, more: Slots) -> None:
         self.slots = [*self.slots, *(slot for span in more.spans for slot in range(*span))]
         self.spans, self.complete = tree.joined((*self.spans, *more.spans)), more.last
+        self.subtrees += tree.cover_all(more.spans, self._slots)
         self.lingers = more.lingers
 
     def all_ranks_in(self, slots: range) -> bool:

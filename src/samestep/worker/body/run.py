@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 
 from samestep.core.errors import UsageError
 from samestep.core.messages.agents import Findings
-from samestep.core.messages.shards import ToHolder
+from samestep.core.messages.shards import Room, RoomWanted, ToHolder
 from samestep.core.messages.workers import (
     Committed,
     Contribution,
@@ -83,6 +83,8 @@ class BodyRun:
         self.held = Holding(go)
         self.open = True
         self.read_s = 0.0
+        self.rounds_pieces = False  # See `Sharding`.
+        self.before_slot: Callable[[int], None] | None = None
         self.work = Work() if go.assignment.hashes else None  # What slot 0 contributes.
         self._session, self._number = session, go.run
         self._lock = threading.RLock()
@@ -112,7 +114,18 @@ class BodyRun:
         """Whether this rank has a slot at `index`. With `balance`, it asks for more to find out."""
         while index >= len(self.held.slots) and not self.held.complete:
             self._claim(settle=False)
+        if index < len(self.held.slots) and self.before_slot:
+            self.before_slot(self.held.slots[index])
         return index < len(self.held.slots)
+
+    def wait_for_room(self, slot: int, needs: int) -> None:
+        """Waits until the machine has so many bytes for this worker's sharded gradients."""
+        with self._lock:
+            self.check_open()
+            self._session.queue(RoomWanted(self._number, slot, needs))
+            while self._receive() != Room(self._number):
+                pass
+            self._session.snapshots.expect(0)
 
     def all_slots(self) -> Sequence[int]:
         """All of this rank's slots. With `balance`, it takes the rest of its share and no more."""
@@ -291,7 +304,7 @@ class BodyRun:
 
     def release(self) -> None:
         """Drops the run's memory, since the program may keep its `Step` for a long time."""
-        self.open = False
+        self.open, self.before_slot = False, None
         self._sums, self._buffers, self._results, self._alone = {}, {}, {}, {}
         self._sorter = Sorter(self.assignment.step, self._session.pool)
         self._crossing.close()
@@ -398,6 +411,9 @@ class BodyRun:
         own, send = spec.leaves_of(self.held.spans), self._sender(spec, listing)
         if crosses(spec.tensor, spec.leaf_bytes):
             variants.append(_Sum(spec, DeviceSubtrees(spec, own, self._crossing, send)))
+        elif spec.piece is not None:
+            parts = Subtrees(spec, own, self._session.pool, send, rounds=self.rounds_pieces)
+            variants.append(_Sum(spec, parts))
         else:
             joiner = Rows if spec.copies and spec.leaf_bytes < SMALL_BYTES else Subtrees
             variants.append(_Sum(spec, joiner(spec, own, self._session.pool, send)))
@@ -435,7 +451,7 @@ class BodyRun:
         if isinstance(message, Result) and data is not None:
             self._more_results = message.more
             self._unpack(message, data)
-        elif isinstance(message, ToHolder):
+        elif isinstance(message, ToHolder) and not isinstance(message, Room):
             if self._session.serve_piece is None:
                 raise UsageError("only some ranks have a `Sharded`")
             self._session.serve_piece(message, data)

@@ -66,6 +66,9 @@ class StandIn(BodyRun):
             raise OutOfReach
         self._real.wait_for(name)
 
+    def wait_for_room(self, slot: int, needs: int) -> None:
+        """What it contributes is freed at once."""
+
     def take_results(self) -> None:
         self._real.take_results()
 

@@ -5,33 +5,25 @@ logarithm of their number. The program's own arrays are only ever read.
 """
 
 from collections.abc import Callable
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from samestep.core.reduce import arithmetic, tree
 from samestep.core.reduce._scale import scale
+from samestep.core.reduce.nodes import Node, added
 from samestep.core.reduce.spec import Spec
 from samestep.core.reduce.tree import Span, Spans
-from samestep.core.shards.specs import zeros
 from samestep.transport.memory import Bytes, Pool
 
-_ADD_TWO = bytes([0, 1])
 _NOTHING: Bytes = np.empty(0, np.uint8)
-
-
-class _Node(NamedTuple):
-    span: Span
-    values: NDArray[Any]
-    memory: Bytes | None  # None while the values are the program's, which it may yet change.
-    scratch: bool  # Whether it may be overwritten.
 
 
 class PartialSum:
     """A float32 leaf that is written in pieces, straight into the subtree that it completes."""
 
-    def __init__(self, node: _Node, addends: list[NDArray[Any]], add: Callable[[_Node], None]):
+    def __init__(self, node: Node, addends: list[NDArray[Any]], add: Callable[[Node], None]):
         self._node, self._addends, self._add = node, addends, add
 
     def write(self, start: int, values: NDArray[np.float32], factor: float) -> None:
@@ -47,12 +39,18 @@ class Subtrees:
     """`send(span, data)` gets each subtree that this worker cannot add to any further."""
 
     def __init__(
-        self, spec: Spec, own: Spans, pool: Pool, send: Callable[[Span, Bytes], None]
+        self,
+        spec: Spec,
+        own: Spans,
+        pool: Pool,
+        send: Callable[[Span, Bytes], None],
+        *,
+        rounds: bool = False,
     ) -> None:
-        self._spec, self._pool, self._send = spec, pool, send
+        self._spec, self._pool, self._send, self._rounds = spec, pool, send, rounds
         self._dtype = arithmetic.DTYPES[spec.dtype]
         self._final = set(tree.cover_all(own, spec.leaves))
-        self._waiting: dict[Span, _Node] = {}
+        self._waiting: dict[Span, Node] = {}
 
     def expect(self, more: Spans) -> None:
         """The worker has been given these leaves too."""
@@ -61,15 +59,15 @@ class Subtrees:
     def add(self, leaf: int, array: NDArray[Any], frozen: Bytes | None) -> None:
         """`frozen` is the array's bytes, if they are in shared memory and can no longer change."""
         values = array if frozen is None else frozen.view(array.dtype)
-        self._add(_Node((leaf, leaf + 1), values, frozen, False))
+        self._add(Node((leaf, leaf + 1), values, frozen, False))
 
     def take(self, leaf: int, data: Bytes) -> None:
         """Like `add`, for memory that the program never saw, and so may be overwritten."""
-        self._add(_Node((leaf, leaf + 1), data.view(self._dtype), data, True))
+        self._add(Node((leaf, leaf + 1), data.view(self._dtype), data, True))
 
     def skip(self, leaf: int) -> None:
         """The leaf is all zeros. A subtree of only such leaves is sent with no data."""
-        self._add(_Node((leaf, leaf + 1), _NOTHING, _NOTHING, False))
+        self._add(Node((leaf, leaf + 1), _NOTHING, _NOTHING, False))
 
     def draft(self, leaf: int) -> PartialSum:
         """Takes the place of `add` in a sum of float32, and needs no memory for the leaf itself."""
@@ -77,7 +75,7 @@ class Subtrees:
         memory = next((each.memory for _, each in reversed(siblings) if each.scratch), None)
         if memory is None:
             memory = self._pool.allocate(self._spec.leaf_bytes)
-        node = _Node(span, memory.view(np.float32), memory, True)
+        node = Node(span, memory.view(np.float32), memory, True)
         return PartialSum(node, [each.values for _, each in siblings], self._add)
 
     def give_up(self) -> None:
@@ -87,10 +85,10 @@ class Subtrees:
             assert node.memory is not None
             self._send(node.span, node.memory)
 
-    def _add(self, node: _Node) -> None:
+    def _add(self, node: Node) -> None:
         _, siblings = self._take_siblings(node.span)
-        for span, other in siblings:
-            node = self._added(other, node) if span < node.span else self._added(node, other)
+        for _, other in siblings:
+            node = added(node, other, self._spec, self._pool.allocate, rounds=self._rounds)
         node = self._kept(node)
         assert node.memory is not None
         if self._spec.copies or node.span in self._final:
@@ -98,10 +96,10 @@ class Subtrees:
         else:
             self._waiting[node.span] = node
 
-    def _take_siblings(self, span: Span) -> tuple[Span, list[tuple[Span, _Node]]]:
+    def _take_siblings(self, span: Span) -> tuple[Span, list[tuple[Span, Node]]]:
         return tree.merge_siblings(span, self._waiting, self._spec.leaves, self._final)
 
-    def _kept(self, node: _Node) -> _Node:
+    def _kept(self, node: Node) -> Node:
         if node.memory is not None:
             return node
         memory = self._pool.allocate(node.values.nbytes)
@@ -110,23 +108,4 @@ class Subtrees:
             arithmetic.copy(values, node.values)
         else:
             np.copyto(values.reshape(node.values.shape), node.values)
-        return _Node(node.span, values, memory, True)
-
-    def _added(self, left: _Node, right: _Node) -> _Node:
-        dtype = arithmetic.partial_dtype(self._dtype)
-        size = max(left.values.size, right.values.size)
-        if not size:
-            return left._replace(span=(left.span[0], right.span[1]))
-        left, right = (
-            x if x.values.size else x._replace(values=zeros(size * dtype.itemsize).view(dtype))
-            for x in (left, right)
-        )
-        reusable = (each for each in (left, right) if each.scratch and each.values.dtype == dtype)
-        memory = next((each.memory for each in reusable), None)
-        if memory is None:
-            memory = self._pool.allocate(left.values.size * dtype.itemsize)
-        values = memory.view(dtype)
-        arithmetic.fold(
-            values, (left.values.ravel(), right.values.ravel()), _ADD_TWO, self._spec.op
-        )
-        return _Node((left.span[0], right.span[1]), values, memory, True)
+        return Node(node.span, values, memory, True)

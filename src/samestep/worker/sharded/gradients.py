@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 from samestep.core.errors import UsageError
 from samestep.core.reduce.spec import Name, Spec
 from samestep.core.reduce.tree import Span, without
+from samestep.core.shards.budget import Sizes
 from samestep.core.shards.cut import Segment
 from samestep.core.shards.specs import CUT
 from samestep.transport.memory import Bytes, Pool
@@ -39,8 +40,10 @@ class Gradients:
         # By slot and tensor, the elements that have been given.
         self._given: defaultdict[int, dict[int, list[Span]]] = defaultdict(dict)
         self._drafts: defaultdict[int, dict[int, _Draft]] = defaultdict(dict)  # By slot and piece.
-        self._slots: dict[int, set[int]] = {}  # By piece, the slots that have given to it.
-        self._ended: dict[int, None] = {}  # Slots, in order.
+        self._pieces: defaultdict[int, set[int]] = defaultdict(set)  # By slot, those given to.
+        self._used: set[int] = set()  # By any slot.
+        self._ended: set[int] = set()
+        run.rounds_pieces, run.before_slot = weights.specs.sharding.rounds, self._wait_for_room
 
     def add(self, slot: int, tensor: int, start: int, values: NDArray[Any]) -> None:
         """`values` are flat, and fit the tensor."""
@@ -58,7 +61,8 @@ class Gradients:
                 raise UsageError(f"slot {slot} contributed elements of {name!r} twice in one step")
             given.insert(at, (start, stop))
             for piece, each in self._weights.window(tensor, start, stop):
-                self._begin(piece).add(slot)
+                self._pieces[slot].add(piece)
+                self._used.add(piece)
                 self._fill(slot, piece, each, values[each.start - start : each.stop - start])
 
     def end(self, slot: int) -> None:
@@ -66,14 +70,15 @@ class Gradients:
         with self._lock:
             if slot in self._ended:
                 return
-            self._ended[slot] = None
+            self._ended.add(slot)
             for piece, draft in self._drafts.pop(slot, {}).items():
                 values = draft.memory.view(self._weights.dtypes[piece])
                 for start, stop in draft.gaps:
                     values[start:stop] = 0
                 self._run.add_leaf(self._spec(piece), slot, values, draft.memory)
-            for piece in (piece for piece, slots in self._slots.items() if slot not in slots):
-                self._run.add_leaf(self._spec(piece), slot, None)
+            for piece in range(len(self._weights.pieces)):
+                if piece not in self._pieces[slot]:
+                    self._run.add_leaf(self._spec(piece), slot, None)
 
     def call(self, name: Name) -> NDArray[np.uint8]:
         """Waits for every slot's call. Returns, for each tensor, whether any gave it a gradient."""
@@ -83,19 +88,31 @@ class Gradients:
             for slot in () if name in self.calls else run.all_slots():
                 self.end(slot)
                 flags = np.zeros(len(weights.pieces) + len(weights.tensors), np.uint8)
-                flags[[piece for piece, slots in self._slots.items() if slot in slots]] = 1
+                flags[list(self._pieces[slot])] = 1
                 flags[len(weights.pieces) :][list(self._given[slot])] = 1
                 self._add_to_maximum(name, slot, flags)
                 if is_first and not self.calls:
                     self._add_to_maximum(CUT, slot, cut)
             self.calls.add(name)
+        self._pool.trim()  # The new weights need the room.
         if is_first and self._result(CUT) != cut:
             raise UsageError("the ranks disagree on the arguments of `Sharded`")
-        result = self._result(name)
+        return self._result(name)[len(weights.pieces) :]
+
+    def _wait_for_room(self, slot: int) -> None:
+        """Only a worker that gives its slots in order can wait. See `member.shards.gate`."""
+        run, sharding = self._run, self._weights.specs.sharding
         with self._lock:
-            for piece in weights.specs.with_gradients(result):
-                self._begin(piece)
-        return result[len(weights.pieces) :]
+            earlier = (x for x in run.held.slots if x < slot and x not in self._ended)
+            if self._is_given(slot) or not all(map(self._is_given, earlier)):
+                return
+            sizes = Sizes.of(sharding, self._used)
+        first = next(start for start, stop in run.held.subtrees if start <= slot < stop)
+        run.wait_for_room(slot, sizes.stack(slot - first + 1))
+
+    def _is_given(self, slot: int) -> bool:
+        has_all = len(self._pieces[slot]) == len(self._weights.pieces) and not self._drafts[slot]
+        return has_all or slot in self._ended
 
     def _add_to_maximum(self, name: Name, slot: int, leaf: NDArray[Any]) -> None:
         slots = self._run.assignment.slots
@@ -105,13 +122,6 @@ class Gradients:
     def _result(self, name: Name) -> NDArray[Any]:
         self._run.wait_for(name)
         return np.asarray(self._run.result(name))
-
-    def _begin(self, piece: int) -> set[int]:
-        if piece not in self._slots:
-            self._slots[piece] = set()
-            for slot in self._ended:
-                self._run.add_leaf(self._spec(piece), slot, None)
-        return self._slots[piece]
 
     def _fill(self, slot: int, piece: int, segment: Segment, values: NDArray[Any]) -> None:
         length, drafts, place = self._weights.lengths[piece], self._drafts[slot], segment.in_piece

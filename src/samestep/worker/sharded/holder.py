@@ -3,7 +3,7 @@
 A piece's state is a safetensors file. See `state.piece_file`.
 """
 
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Container, Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
@@ -63,7 +63,7 @@ class Holder:
 
     def serve(self, order: ToHolder, data: Bytes | None) -> None:
         if isinstance(order, Build):
-            state = self._build(order.piece, memory.allocate)
+            state = self._build(order.piece, memory.allocate, self._weights.frozen)
             self._answer(PieceDone(0, block_of(state)), state)
             return
         if self.update is None:
@@ -79,24 +79,38 @@ class Holder:
                 self._weights.write(piece, data)
 
     def size_of(self, index: int) -> int:
-        """The bytes of a piece's state."""
-        return len(self._build(index, _private))
+        """The bytes of a piece's state, once none of it is frozen."""
+        return len(self._build(index, _private, ()))
 
-    def _build(self, index: int, allocate: Callable[[int], Bytes]) -> Bytes:
+    def _build(
+        self,
+        index: int,
+        allocate: Callable[[int], Bytes],
+        frozen: Container[int],
+        kept: Mapping[int, Mapping[str, Any]] = {},
+    ) -> Bytes:
+        """`frozen` tensors get no state, and others the one that is `kept` for them, if any."""
         seed_generators(piece_seed(self._seed, -1, index))
-        made = [
-            (self._weights.tensors[segment.tensor], segment, self._first(piece))
-            for segment, piece in self._pieces(index, self._read_weights(index, _private))
-        ]
+        made = []
+        for segment, piece in self._pieces(index, self._read_weights(index, _private)):
+            at = segment.tensor
+            state = {} if at in frozen else kept.get(at) or self._first(piece)
+            made.append((self._weights.tensors[at], segment, state))
         return piece_file.write(made, allocate)
 
     def _update(self, update: StepUpdate, order: Update, lent: Bytes) -> None:
         index, is_trial = order.piece, order.writing is Writing.NOWHERE
         region = memory.region_of(lent) if order.writing is Writing.IN_PLACE else None
-        if region is not None:
+        allocate = _private if is_trial else memory.allocate
+        tensors = [segment.tensor for segment in self._weights.pieces[index]]
+        kept = {at: each.arrays for at, each in zip(tensors, piece_file.read(lent), strict=True)}
+        if any(update.has_gradient[at] and not kept[at] for at in tensors):
+            frozen = [at for at in tensors if not (update.has_gradient[at] or kept[at])]
+            state, region = self._build(index, allocate, frozen, kept), None
+        elif region is not None:
             state = region.lend(len(lent))
         else:
-            state = _copy(lent, _private if is_trial else memory.allocate)
+            state = _copy(lent, allocate)
         assert self._sum is not None
         sums, self._sum = _copy(self._sum, _private).view(self._weights.dtypes[index]), None
         weights = self._read_weights(index, self._session.pool.allocate if is_trial else _private)

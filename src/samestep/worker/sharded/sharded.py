@@ -13,7 +13,7 @@ from samestep.state.tensors import as_array
 from samestep.worker.body.run import BodyRun
 from samestep.worker.body.stand_in import StandIn
 from samestep.worker.session import Session
-from samestep.worker.sharded.fit import require_room
+from samestep.worker.sharded.fit import Crew, require_room
 from samestep.worker.sharded.gradients import Gradients
 from samestep.worker.sharded.holder import First, Holder, Piece, StepUpdate
 from samestep.worker.sharded.weights import Weights
@@ -24,7 +24,9 @@ class Sharded:
     """An optimizer's state for `weights`, cut into pieces that each lie on `copies` machines.
 
     `first(piece)` returns a piece's first state, as a dict of arrays. The tensors named in `whole`
-    are never cut. Put this and the weights in `state`.
+    are never cut, and those in `frozen` get their state only with their first gradient. With
+    `round_sums`, every partial sum is rounded to its tensor's dtype. Put this and the weights in
+    `state`.
     """
 
     def __init__(
@@ -33,11 +35,19 @@ class Sharded:
         first: First,
         *,
         whole: Collection[str] = (),
+        frozen: Collection[str] = (),
         copies: int = 3,
+        # It halves the bytes and the memory of 16-bit weights' partial sums. It is off because it
+        # doubles a sum's error, and so gives other bits than an unsharded job. Turn it on when
+        # links or memory set a step's time. See journal/streaming-gradients.md.
+        round_sums: bool = False,
     ) -> None:
         if not callable(first):
             raise UsageError(f"Sharded needs a function of a piece, not {first!r:.80}")
-        self._link = Link(Weights(weights, whole, whole_number("copies", copies, 1)), first)
+        if not isinstance(round_sums, bool):
+            raise UsageError(f"round_sums must be True or False, not {round_sums!r:.80}")
+        copies = whole_number("copies", copies, 1)
+        self._link = Link(Weights(weights, whole, copies, frozen=frozen, rounds=round_sums), first)
 
     def contribute(self, part: Part, name: str, gradient: Any, *, start: int = 0) -> None:
         """Adds this part's gradient for a tensor, or for its flat elements from `start` on.
@@ -102,11 +112,11 @@ class Link:
     def of(sharded: Sharded) -> "Link":
         return sharded._link
 
-    def begin_loop(self, session: Session, seed: int, machines: int) -> None:
+    def begin_loop(self, session: Session, seed: int, crew: Crew) -> None:
         self._session, self.holder = session, Holder(session, self.weights, self._first, seed)
-        require_room(self.weights, self.holder, machines)
+        state_bytes = require_room(self.weights, self.holder, crew)
         session.serve_piece = self.holder.serve
-        session.queue(Declared(self.weights.specs.sharding))
+        session.queue(Declared(self.weights.specs.sharding, state_bytes))
 
     def gradients(self, run: BodyRun) -> Gradients:
         if self._session is None:

@@ -25,24 +25,37 @@ _FLOATS = ("float64", "float32", "float16", "bfloat16")
 
 class Weights:
     def __init__(
-        self, arrays: dict[str, NDArray[Any]], whole: Collection[str], copies: int
+        self,
+        arrays: dict[str, NDArray[Any]],
+        whole: Collection[str],
+        copies: int,
+        *,
+        frozen: Collection[str] = (),
+        rounds: bool = False,
     ) -> None:
         if not isinstance(arrays, dict) or not all(isinstance(name, str) for name in arrays):
             raise UsageError("Sharded takes the weights as a dict of NumPy arrays, by their names")
-        if isinstance(whole, str) or not all(name in arrays for name in whole):
-            raise UsageError(f"`whole` must be a list of the weights' names, not {whole!r:.200}")
+        for title, names in ("whole", whole), ("frozen", frozen):
+            if isinstance(names, str) or not all(name in arrays for name in names):
+                raise UsageError(
+                    f"`{title}` must be a list of the weights' names, not {names!r:.200}"
+                )
         self._arrays = arrays
         self.tensors = [_describe(name, array, name in whole) for name, array in arrays.items()]
         for tensor in self.tensors:
             pages.adopt(arrays, tensor.name)
         self.indexes = {name: index for index, name in enumerate(arrays)}
+        self.frozen = {self.indexes[name] for name in frozen}  # They begin with no state.
         self.pieces = cut(self.tensors)
         if not self.pieces:
             raise UsageError("Sharded was given no weights")
         self.dtypes = [arithmetic.DTYPES[self.tensors[x[0].tensor].dtype] for x in self.pieces]
         self.lengths = tuple(map(length, self.pieces))
         codes = bytes(arithmetic.DTYPE_CODES[dtype] for dtype in self.dtypes)
-        self.specs = Specs(Sharding(digest_of(self.tensors), self.lengths, codes, copies))
+        if rounds and all(dtype.itemsize > 2 for dtype in self.dtypes):
+            raise UsageError("round_sums is for weights of bfloat16 or float16, and there are none")
+        identity = digest_of((self.tensors, rounds) if rounds else self.tensors)
+        self.specs = Specs(Sharding(identity, self.lengths, codes, copies, rounds))
         self._segments: list[list[tuple[int, Segment]]] = [[] for _ in self.tensors]
         for segment, piece in sorted((x, at) for at, each in enumerate(self.pieces) for x in each):
             self._segments[segment.tensor].append((piece, segment))

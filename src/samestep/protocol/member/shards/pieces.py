@@ -8,15 +8,18 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from samestep.core.blocks import Block
-from samestep.core.entries import Placement, Sharding, View
+from samestep.core.entries import Placement, View
 from samestep.core.errors import Exit
-from samestep.core.messages.shards import PieceDone
+from samestep.core.messages.shards import Declared, PieceDone
 from samestep.core.reduce.combine import Bytes
 from samestep.core.shards import placement
+from samestep.core.shards.budget import Budget, Sizes
 from samestep.core.shards.specs import Specs
 from samestep.protocol.halt import MustHalt, other_cut
 from samestep.protocol.layout import possible_holders
 from samestep.protocol.member.worker import Answered, Worker
+
+_AMPLE = 1 << 60
 
 
 @dataclass(slots=True)
@@ -29,6 +32,8 @@ class Held:
 class Pieces:
     def __init__(self) -> None:
         self.specs: Specs | None = None  # Once a worker has declared its `Sharded`.
+        self.is_declared = False  # Also if a worker has said that it has none.
+        self._state_bytes = 0
         self.placement: Placement | None = None
         self.owners: dict[int, int] = {}  # By each piece that this machine is to hold, a place.
         self.step = 0
@@ -49,10 +54,21 @@ class Pieces:
     def is_complete(self) -> bool:
         return self.held.keys() >= self.owners.keys()
 
-    def declare(self, sharding: Sharding) -> None:
+    def budget(self, view: View, slots: int) -> Budget:
+        """With `balance`, every machine of the view finds the same."""
+        assert self.specs is not None
+        sharding, machines = self.specs.sharding, view.machines
+        memory, sizes = min(each.memory or _AMPLE for each in machines), Sizes.of(sharding)
+        shape = sharding.copies, slots, len(machines), max(each.workers for each in machines)
+        return Budget(memory, sizes.leaf, self._state_bytes, sizes, *shape)
+
+    def declare(self, declared: Declared) -> None:
         """Raises `MustHalt` unless the job's state is cut in this way."""
+        self.is_declared, sharding = True, declared.sharding
+        if sharding is None:
+            return
         if self.specs is None:
-            self.specs = Specs(sharding)
+            self.specs, self._state_bytes = Specs(sharding), declared.state_bytes
             self._place()
         elif self.specs.sharding != sharding:
             raise MustHalt(Exit.USAGE, "the ranks disagree on the arguments of `Sharded`")

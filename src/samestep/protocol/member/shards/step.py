@@ -14,6 +14,7 @@ import numpy as np
 from samestep.core.entries import digest_of
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Action
+from samestep.core.messages.peers import OfSums, SubtreeOffer, SubtreeWanted
 from samestep.core.messages.shards import (
     Build,
     HeldPieces,
@@ -36,14 +37,15 @@ from samestep.core.shards.specs import (
     UPDATE_CALL,
     WEIGHTS,
     Specs,
-    zeros,
 )
 from samestep.protocol.halt import MustHalt
-from samestep.protocol.layout import MachineLayout
 from samestep.protocol.member.backlog import Backlog
 from samestep.protocol.member.exchange import Exchange
 from samestep.protocol.member.local_workers import LocalWorkers
+from samestep.protocol.member.plans import Plans
+from samestep.protocol.member.shards.gate import Gate
 from samestep.protocol.member.shards.pieces import Pieces
+from samestep.protocol.member.shards.sums import Sums
 from samestep.protocol.member.worker import Answered, Worker
 from samestep.protocol.ports import MemberPort
 
@@ -59,14 +61,17 @@ class ShardedStep:
         port: MemberPort,
         local_workers: LocalWorkers,
         pieces: Pieces,
-        layout: MachineLayout,
+        plans: Plans,
         exchange: Exchange,
         backlog: Backlog,
         on_result: Callable[[Spec, Bytes, int], None],
     ) -> None:
         self.doubts = False  # Whether every holder tries the update, since an owner may be new.
+        self.has_copy: Callable[[], bool] = lambda: False  # Of the state, for new workers.
         self._port, self._local_workers, self._pieces = port, local_workers, pieces
-        self._layout, self._exchange, self._backlog = layout, exchange, backlog
+        self._layout, self._exchange, self._backlog = plans.layout, exchange, backlog
+        self._plans = plans
+        self._made: tuple[Sums, Gate] | None = None
         self._on_result, self._step = on_result, pieces.step
         self._sums: dict[int, Bytes] = {}
         self._squares = np.zeros(0)
@@ -78,14 +83,16 @@ class ShardedStep:
         self._tried: dict[int, int | None] = {}  # The weights' checksums, as they come.
 
     @property
-    def all_have_computed(self) -> bool:
-        """Whether every machine is known to have run a body up to its update."""
-        return self._updated is not None and all(self._layout.slots_by_place)
+    def all_have_state(self) -> bool:
+        """Whether the other machines' workers are known to have the state."""
+        return self._made is not None and self._made[1].all_have_state
 
     def close(self) -> None:
         """Answers that are still to come then change nothing."""
         for held in self._sums, self._unsquared, self._weights, self._tried:
             held.clear()
+        if self._made:
+            self._made[0].close()
         del self._on_result
 
     @property
@@ -99,10 +106,31 @@ class ShardedStep:
             return spec.piece is None and spec.group != GROUP
         return spec.piece is None or spec.group == specs.group
 
+    def knows(self, message: OfSums) -> bool:
+        """Like `accepts`."""
+        if (specs := self._pieces.specs) is None or self._pieces.placement is None:
+            return False
+        return not isinstance(message, SubtreeOffer) or message.cut == specs.digest
+
+    def hear(self, message: OfSums) -> None:
+        sums, gate = self._streams
+        if isinstance(message, SubtreeOffer):
+            sums.hear(message)
+        elif isinstance(message, SubtreeWanted):
+            sums.send(message)
+        else:
+            gate.hear(message)
+
     def contribute(self, spec: Spec, span: Span, data: Bytes) -> None:
         """With no data, those slots have no gradient."""
-        widest = arithmetic.partial_dtype(spec.result_dtype).itemsize * spec.shape[0]
-        self._exchange.contribute(spec, span, data if data.size else zeros(widest))
+        assert spec.piece is not None
+        self._local_workers.spend(spec)
+        self._streams[0].contribute(spec.piece, span, data)
+
+    def review_room(self) -> None:
+        if self._pieces.specs is not None and self._pieces.placement is not None:
+            sums, gate = self._streams
+            gate.review(sums, has_copy=self.has_copy())
 
     def hear_call(self, spec: Spec, data: Bytes) -> None:
         """Takes any ordinary result, and acts on those that the program's `Sharded` has made."""
@@ -111,7 +139,6 @@ class ShardedStep:
         pieces, owners = self._specs.with_gradients(data), self._pieces.owners
         held = [piece for piece in pieces if piece in owners]
         owned = [piece for piece in held if owners[piece] == self._layout.place]
-        coming = [self._specs.sum(piece, self._layout.slots) for piece in held]
         if spec.name == NORM_CALL:
             self._awaited.add(NORM)
             self._squares, self._unsquared = np.zeros(len(self._specs.sharding.lengths)), set(owned)
@@ -124,9 +151,10 @@ class ShardedStep:
             self._updated = pieces
             self._tried = dict.fromkeys(owned + held * self.doubts)
             self._untried = list(self._tried)
-            coming += map(self._specs.weights, pieces)
             self._review_weights()
-        self._backlog.add(partial(self._exchange.expect, each) for each in coming)
+            self._backlog.add(
+                partial(self._exchange.expect, self._specs.weights(x)) for x in pieces
+            )
 
     def reduced(self, spec: Spec, data: Bytes, checksum: int) -> None:
         assert spec.piece is not None
@@ -134,7 +162,9 @@ class ShardedStep:
             result = np.array([norm.norm(data.view(np.float64))]).view(np.uint8)
             self._awaited.discard(NORM)
             self._on_result(NORM, result, arithmetic.checksum(result))
-        elif spec.copies:
+        elif spec.members:
+            self._streams[0].received(spec, data)
+        elif spec.lasts:
             self._weights[spec.piece] = data, checksum
             self._review_weights()
         else:
@@ -147,6 +177,7 @@ class ShardedStep:
         pieces = self._pieces
         if pieces.placement is None:
             return True
+        self.review_room()
         voters = self._local_workers.voters
         runs = [worker.run for worker in voters if worker.run]
         if not self._step and all(run.assignment.action >= Action.CLOSE for run in runs):
@@ -198,6 +229,19 @@ class ShardedStep:
     def _specs(self) -> Specs:
         assert self._pieces.specs is not None
         return self._pieces.specs
+
+    @property
+    def _streams(self) -> tuple[Sums, Gate]:
+        """They are made on first use, since the attempt may begin before the cut is known."""
+        if self._made is None:
+            port, layout, specs, step = self._port, self._layout, self._specs, self._step
+            budget = self._pieces.budget(layout.view, layout.slots)
+            sending, owning = budget.rooms(layout.width or layout.slots)
+            self._made = (
+                Sums(port, self._plans, specs, step, self._exchange, owning, self.review_room),
+                Gate(port, self._local_workers, layout, step, specs.sharding, sending),
+            )
+        return self._made
 
     def _square(self, piece: int) -> None:
         def squared(total: float) -> None:

@@ -1,0 +1,90 @@
+"""What a machine's memory allows in a sharded step. No result depends on it.
+
+A subtree of many slots is one vector to send, but needs a stack of vectors while it is added up.
+So the memory sets the *width*, the most slots that a machine adds before their sum leaves. See
+journal/streaming-gradients.md.
+"""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from samestep.core.entries import Sharding
+from samestep.core.reduce import arithmetic
+
+_USABLE = 5 / 6  # The rest is for the libraries, the activations and a tensor's own gradient.
+_DTYPES = list(arithmetic.DTYPES.values())
+
+
+class Sizes(NamedTuple):
+    """The bytes that some pieces take."""
+
+    leaf: int  # As one slot's gradient, and likewise as weights or as their sum.
+    node: int  # As a partial sum.
+
+    @staticmethod
+    def of(sharding: Sharding, pieces: Iterable[int] | None = None) -> "Sizes":
+        leaf = node = 0
+        for piece in range(len(sharding.lengths)) if pieces is None else pieces:
+            length, dtype = sharding.lengths[piece], _DTYPES[sharding.dtypes[piece]]
+            leaf += length * dtype.itemsize
+            node += length * arithmetic.partial_dtype(dtype).itemsize
+        return Sizes(leaf, leaf if sharding.rounds else node)
+
+    def stack(self, slots: int) -> int:
+        """The most that a worker holds while it adds up the first `slots` of a subtree."""
+        if self.node == self.leaf:
+            return self.leaf * _log(slots + 1)
+        return self.leaf + self.node * _log(slots // 2 + 1)
+
+
+@dataclass(frozen=True)
+class Budget:
+    """For each of `machines` that have so many `workers`. Sizes are in bytes."""
+
+    memory: int
+    weights: int
+    state: int  # Of all the pieces.
+    gradient: Sizes
+    copies: int
+    slots: int
+    machines: int
+    workers: int
+
+    def share(self, size: int) -> int:
+        """What a machine has of something that lies with the holders."""
+        return size * min(self.copies, self.machines) // self.machines
+
+    def sending(self, width: int) -> int:
+        """For the subtrees that its workers are adding up."""
+        most = -(-self.slots // self.machines)
+        workers = min(self.workers, most)
+        return workers * self.gradient.stack(max(min(width, most) // workers, 1))
+
+    def owning(self, width: int) -> int:
+        """For its own pieces' sums so far, if the slots come in their order."""
+        width = min(width, max(self.slots // self.machines, 1))
+        return self.gradient.node * _log(self.slots // width) // self.machines
+
+    @property
+    def width(self) -> int:
+        """The widest that fits, or else the narrowest that saves any memory."""
+        least, width = 1 << _log(self.workers), 1 << _log(self.slots)
+        while width > least and self.sending(width) + self.owning(width) > self._free:
+            width //= 2
+        # Two 16-bit leaves are no more to send than their float32 sum.
+        return least if width == 2 and self.gradient.node > self.gradient.leaf else width
+
+    def rooms(self, width: int) -> tuple[int, int]:
+        """`sending` and `owning`, each with half of what is left over."""
+        sending, owning = self.sending(width), self.owning(width)
+        spare = max(self._free - sending - owning, 0) // 2
+        return sending + spare, owning + spare
+
+    @property
+    def _free(self) -> int:
+        return int(self.memory * _USABLE) - self.weights - self.share(self.state)
+
+
+def _log(number: int) -> int:
+    return max(number.bit_length() - 1, 0)

@@ -1,0 +1,82 @@
+"""Holds a worker back before its next slot, until its machine has room for that slot's gradient.
+
+It cannot deadlock. A worker asks only once it has given all its earlier slots, and waits only while
+subtrees of lower slots are unsent. Owners take those without fail once all slots below them are
+given. So the lowest slot of the job that is not yet given never waits here. If the program itself
+*withholds* a slot, as by waiting for a result first, no machine holds anyone back meanwhile.
+"""
+
+from samestep.core.entries import Sharding
+from samestep.core.messages.agents import Action
+from samestep.core.messages.peers import Withholding
+from samestep.core.messages.shards import Room
+from samestep.core.reduce import tree
+from samestep.core.shards.budget import Sizes
+from samestep.protocol.layout import MachineLayout
+from samestep.protocol.member.local_workers import LocalWorkers
+from samestep.protocol.member.shards.sums import Sums
+from samestep.protocol.member.worker import Worker
+from samestep.protocol.ports import MemberPort
+
+
+class Gate:
+    def __init__(
+        self,
+        port: MemberPort,
+        local_workers: LocalWorkers,
+        layout: MachineLayout,
+        step: int,
+        sharding: Sharding,
+        room: int,
+    ) -> None:
+        self._port, self._local_workers, self._layout = port, local_workers, layout
+        self._attempt, self._room = (layout.view.number, step), room
+        self._pieces, self._weights = len(sharding.lengths), Sizes.of(sharding).leaf
+        self._changes: dict[int, int] = {}  # By place. See `Withholding`.
+
+    @property
+    def all_have_state(self) -> bool:
+        return len(self._changes.keys() | {self._layout.place}) == len(self._layout.view.machines)
+
+    def hear(self, message: Withholding) -> None:
+        self._changes[message.place] = max(self._changes.get(message.place, 0), message.changes)
+
+    def review(self, sums: Sums, *, has_copy: bool) -> None:
+        """Call when a worker begins or ends a wait, and when memory has been freed.
+
+        `has_copy` says that the machine holds the weights a second time, until `all_have_state`.
+        """
+        workers, me = self._local_workers.voters, self._layout.place
+        changes = self._changes.get(me, 0)
+        changes += any(map(self._withholds, workers)) != changes % 2
+        if changes != self._changes.get(me) and all(x.step is not None for x in workers):
+            self._changes[me] = changes
+            for place, machine in enumerate(self._layout.view.machines):
+                if place != me:
+                    self._port.network.to_peer(machine, Withholding(*self._attempt, me, changes))
+        runs = {worker.local_rank: worker.run for worker in workers if worker.run}
+        asking = ((run.asks.slot, at, run.asks) for at, run in runs.items() if run.asks)
+        for slot, local_rank, asks in sorted(asking):
+            run, unclaimed = runs[local_rank], self._local_workers.dealer.unclaimed
+            others = sum(each.needs for each in runs.values() if each is not run)
+            spare = self._room - sums.held - others - asks.needs
+            if has_copy and spare < self._weights and not self.all_have_state:
+                continue
+            if (
+                spare >= 0
+                or not sums.has_unsent_below(slot)
+                or any(each % 2 for each in self._changes.values())
+                or (run.claiming and unclaimed and unclaimed[0][0] < slot)
+            ):
+                run.asks, run.needs = None, asks.needs
+                self._port.workers.send(local_rank, Room(run.number))
+
+    def _withholds(self, worker: Worker) -> bool:
+        if (run := worker.run) is None or run.assignment.action is not Action.RUN:
+            return False
+        if worker.left or worker.exited:
+            return True
+        if run.waiting is None and run.done is None:
+            return False
+        owes = run.leaves_given < self._pieces * tree.size(run.slots)
+        return owes or (run.claiming and bool(self._local_workers.dealer.unclaimed))

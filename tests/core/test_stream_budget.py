@@ -1,0 +1,98 @@
+"""The deal of a sharded job's slots, and the memory that it is chosen for."""
+
+import random
+
+import ml_dtypes
+import numpy as np
+import pytest
+
+from samestep.core.entries import Sharding
+from samestep.core.reduce import tree
+from samestep.core.reduce.arithmetic import DTYPE_CODES
+from samestep.core.reduce.spec import Spec
+from samestep.core.shards.budget import Budget, Sizes
+from samestep.core.shards.turns import in_turns
+from samestep.protocol.member.dealer import Dealer
+from samestep.protocol.shared_slots import _in_proportion
+from samestep.transport.memory import Pool, region_of
+from samestep.worker.body.subtrees import Subtrees
+
+BFLOAT16 = np.dtype(ml_dtypes.bfloat16)
+
+
+def sizes_of(length, *, rounds):
+    return Sizes.of(Sharding(1, (length,), bytes([DTYPE_CODES[BFLOAT16]]), 3, rounds))
+
+
+def test_each_machine_gets_its_count_in_the_fewest_subtrees():
+    draws = random.Random(0)
+    for _ in range(2000):
+        counts = [draws.randrange(40) for _ in range(draws.randint(1, 9))]
+        width, slots = 1 << draws.randrange(7), sum(counts)
+        dealt = in_turns(counts, width)
+        assert list(map(tree.size, dealt)) == counts
+        assert tree.joined(x for spans in dealt for x in spans) == tree.joined([(0, slots)])
+        for spans, count in zip(dealt, counts, strict=True):
+            fewest = count // width + (count % width).bit_count()
+            assert len(tree.cover_all(spans, slots, width)) <= fewest
+
+
+@pytest.mark.parametrize("machines", range(15, 33))
+def test_the_small_subtrees_come_first_and_neighbours_end_together(machines):
+    dealt = in_turns(_in_proportion(288, [1] * machines), 4)
+    ends = {}
+    for spans in dealt:
+        blocks = tree.cover_all(spans, 288, 4)
+        ends |= {block: tree.size(blocks[: at + 1]) for at, block in enumerate(blocks)}
+    times = [ends[block] for block in sorted(ends)]
+    assert all(max(times[: at + 1]) <= time + 1 for at, time in enumerate(times))
+    assert all(spans[-1][1] - spans[-1][0] >= 4 for spans in dealt)
+
+
+@pytest.mark.parametrize("rounds", [False, True])
+@pytest.mark.parametrize("width", [1, 2, 4, 8, 16])
+def test_a_stack_is_what_a_worker_really_takes(width, rounds):
+    pieces, length, pool, regions = 32, 1 << 13, Pool(), {}
+
+    def allocate(size, allocate=pool.allocate):
+        memory = allocate(size)
+        regions[region_of(memory).id] = size
+        return memory
+
+    pool.allocate, sent = allocate, []
+    spec = Spec("", "", "sum", "bfloat16", (length,), False, (), 0, 64, piece=0)
+    sums = [
+        Subtrees(spec, ((0, width),), pool, lambda *x: sent.append(x), rounds=rounds)
+        for _ in range(pieces)
+    ]
+    for slot in range(width):
+        for each in sums:
+            each.add(slot, np.ones(length, BFLOAT16), None)
+        stack = sizes_of(pieces * length, rounds=rounds).stack(slot + 1)
+        assert sum(regions.values()) == pytest.approx(stack, rel=0.05)
+    assert len(sent) == pieces
+
+
+@pytest.mark.parametrize("rounds", [False, True])
+def test_the_large_target_fits_at_every_size(rounds):
+    sizes, memory = sizes_of(1_600_000_000, rounds=rounds), int(15.6 * 2**30)
+    for machines in range(15, 33):
+        budget = Budget(memory, sizes.leaf, 6 * sizes.leaf, sizes, 3, 288, machines, 1)
+        held = sizes.leaf + budget.share(budget.state) + sum(budget.rooms(budget.width))
+        assert held < memory - 2 * 2**30
+        assert budget.width == 4 or not rounds or machines < 20
+
+
+@pytest.mark.parametrize("workers", [1, 2, 3, 4])
+def test_a_machines_workers_claim_its_slots_in_order(workers):
+    draws, dealer, slots = random.Random(workers), Dealer(workers), ((3, 4), (16, 24), (40, 56))
+    dealer.deal(slots, {}, (), width=8)
+    claimed, going = [], list(range(workers))
+    for now in range(100):
+        if going:
+            worker = going[now] if now < workers else draws.choice(going)
+            spans, is_last = dealer.claim(worker, now)
+            assert tree.size(spans) <= 8 // workers
+            claimed += (slot for span in spans for slot in range(*span))
+            going = [each for each in going if each != worker or not is_last]
+    assert claimed == [slot for span in slots for slot in range(*span)]

@@ -1,0 +1,97 @@
+"""Partial sums stay within a machine's room, however late another is, and nothing deadlocks."""
+
+from unittest.mock import patch
+
+import pytest
+from msgspec.structs import replace
+
+from samestep.core.entries import Policy, StateSource
+from samestep.core.errors import Exit
+from samestep.protocol.member.shards import sums
+from samestep.protocol.member.shards.gate import Gate
+
+from .planted import plant
+from .shards import LENGTHS, ShardedJob, with_pieces
+from .test_shard_stories import at_next
+from .world import World
+
+GRADIENT = 4 * sum(LENGTHS)
+
+
+@pytest.fixture(autouse=True)
+def disks():
+    with with_pieces(is_shared=False), patch.object(sums, "IN_FLIGHT_BYTES", 1):
+        yield
+
+
+def begin(*, balance, workers=1, **options):
+    def prepare(job):
+        job.start = replace(job.start, balance=balance)
+        job.homes["a0"].slowness = 8
+
+    policy = Policy(4, deadline_s=30, machine_timeout_s=5, min_machines=1, self_test_new_job=False)
+    sizes = {"workers": [workers] * 4, "steps": 3, "slots": 96, "compute_s": 0.05}
+    short = {"copies": 2, "memory": 2 * GRADIENT, "prepare": prepare}
+    return ShardedJob(World(0), coordinators=1, policy=policy, **sizes, **short, **options)
+
+
+def finish(job, watch=lambda: False):
+    """Returns the views after the first."""
+    assert job.world.run(200, lambda: watch() or job.ended()), "it hangs"
+    assert job.referee.ending.code is Exit.FINISHED
+    return list(job.referee.history.recent_views)[1:]
+
+
+def most_held(**options):
+    """The most gradients' worth that any machine has had to send, and has held as an owner."""
+    job, most = begin(**options), [0, 0]
+
+    def watch():
+        for attempt in (agent.member.context.attempt for agent in job.agents()):
+            if attempt and attempt.shards._made:
+                own = attempt.shards._made[0]
+                unsent = sum(map(len, own._offered.values()))
+                owned = (x for waiting in own._owned._waiting.values() for x in waiting.values())
+                most[:] = map(max, most, (unsent, sum(len(node.memory) for node in owned)))
+
+    assert not finish(job, watch)
+    return [each / GRADIENT for each in most]
+
+
+@pytest.mark.parametrize("workers", [1, 2])
+@pytest.mark.parametrize("balance", [False, True])
+def test_a_slow_machine_makes_no_other_hoard(balance, workers):
+    unsent, owned = most_held(balance=balance, workers=workers)
+    assert unsent <= (2 * workers if balance else 3)
+    assert owned <= 7 * 4 * max(LENGTHS) / GRADIENT  # A stack for 96 slots, of the largest piece.
+
+
+def test_that_would_catch_a_gate_that_is_always_open():
+    with plant(Gate.review, "spare >= 0", "True"):
+        assert most_held(balance=True)[0] > 4
+
+
+def test_that_would_catch_an_owner_that_takes_everything():
+    with plant(sums.Sums._has_room, "self._room", "1e9"):
+        assert most_held(balance=True)[1] > 7 * 4 * max(LENGTHS) / GRADIENT
+
+
+def test_a_program_that_waits_with_slots_still_to_end_does_not_deadlock():
+    assert not finish(begin(balance=True, withholds=0.02))
+    with plant(Gate._withholds, "return owes or", "return"), pytest.raises(AssertionError):
+        assert not finish(begin(balance=True, withholds=0.02))
+
+
+@pytest.mark.parametrize("balance", [False, True])
+@pytest.mark.parametrize("end", [0, 1])
+@pytest.mark.parametrize("moment", ["SubtreeOffer", "SubtreeWanted", "Chunk"])
+def test_either_end_of_a_subtree_in_flight_may_be_lost(moment, end, balance):
+    job = begin(balance=balance)
+
+    def is_held_back():
+        workers = (x for agent in job.agents() for x in agent.member.context.local_workers.all)
+        return job.referee.history.cursor and any(x.run and x.run.asks for x in workers)
+
+    assert job.world.run(100, is_held_back)
+    at_next(job, moment, lambda *ends: ends[end].die())
+    assert {view.source for view in finish(job)} == {StateSource.LIVE}
