@@ -48,6 +48,7 @@ from samestep.transport.tcp import RedialingLink
 T = TypeVar("T")
 TIMEOUT_S = 10.0
 _REPEAT_S = 0.2
+_ELECTION_S = 2.0
 _TOKEN_S = 40.0  # A leader gives up on writing a run's token before this.
 _CROWDS_REPEATS = 100  # In a second, from all who wait for an answer at once.
 _Answer = Presence | Report | Accepted | Seats | Replacing | Summons
@@ -239,6 +240,8 @@ class Target:
     addresses: tuple[str, ...] = ()
     secret: bytes = b""
     _line: tuple[asyncio.Runner, Client] | None = field(default=None, repr=False, compare=False)
+    # The last set that it has heard of, so that it can outlast all of `addresses`.
+    _heard: list[Seats] = field(default_factory=list, repr=False, compare=False)
 
     @classmethod
     def of_run(cls, folder: Path | str) -> "Target":
@@ -262,7 +265,7 @@ class Target:
             return
 
         async def connect() -> Client:
-            return Client(list(self.addresses), self.secret)
+            return self._client()
 
         with asyncio.Runner() as runner, closing(runner.run(connect())) as client:
             yield Target(None, self.addresses, self.secret, (runner, client))
@@ -284,6 +287,15 @@ class Target:
                 CoordinatorStatus(None, dir=str(d)) for d in self.folder.ledgers()
             ]
         return status
+
+    def coordinators(self, timeout_s: float = TIMEOUT_S) -> tuple[str, ...]:
+        """The present ones, as a leader knows them. With none, as far as any coordinator does."""
+
+        async def ask(client: Client, left_s: float) -> tuple[str, ...]:
+            await client.is_led(min(left_s, _ELECTION_S))
+            return client.seats.addresses if client.seats.number else self.addresses
+
+        return self._run(ask, timeout_s) or ()
 
     def ended(self, status: Status) -> bool:
         """Whether the job is over, and its folder, if it was named by one, is free again."""
@@ -436,6 +448,10 @@ class Target:
             return False
         return error.are_all_gone
 
+    def _client(self) -> Client:
+        seats = next(iter(self._heard), None)
+        return Client(list(seats.addresses if seats else self.addresses), self.secret, seats=seats)
+
     def _run(self, ask: Callable[[Client, float], Awaitable[T]], timeout_s: float) -> T | None:
         run = self._line[0].run if self._line else asyncio.run
         return run(self._call(ask, timeout_s))
@@ -446,8 +462,12 @@ class Target:
         if self._line is not None:
             return await ask(self._line[1], timeout_s)
         if self.folder is None:
-            with closing(Client(list(self.addresses), self.secret)) as client:
-                return await ask(client, timeout_s)
+            with closing(self._client()) as client:
+                try:
+                    return await ask(client, timeout_s)
+                finally:  # If none knows that set, the job may have begun anew with its first.
+                    known = {each.seats for each in client.words.values()} & {client.seats}
+                    self._heard[:] = [each for each in known if each.number]
         give_up = time.monotonic() + timeout_s
         while self.folder.live:
             require_own(self.folder.path, self.folder.path / "run.json")

@@ -1,5 +1,6 @@
 """Coordinators are replaced, by the command and under `launch`, and no bit of the job changes."""
 
+import json
 import os
 import shutil
 import signal
@@ -138,10 +139,14 @@ def test_all_three_are_replaced_by_the_command(make, has_fixed_bits, tmp_path):
         job.logs("it has no seat", name)
     steps = goes_on(job)
     assert {each.address for each in job.status().coordinators} == now
+    verified = command("verify", "--coordinators", ",".join(job.addresses), "--json")
+    assert json.loads(verified.stdout)["committed_steps"] >= steps
     job.restart("agent-1")
     goes_on(job)
 
-    job.kill(*job.coordinators, *"def")
+    job.kill(*job.coordinators)
+    goes_on(job)  # Its target still has the first list.
+    job.kill(*"def")
     shutil.rmtree(job.folder / "d")
     job.serve(*"def").ask_only(*"def")
     assert job.status().committed_steps >= steps

@@ -228,15 +228,15 @@ finally:
 COUNTS_ITS_WAITS = """
 import sys
 if "launch" in sys.orig_argv:
-    from samestep.launcher.cluster import _OneMachine
-    leaderless = _OneMachine.leaderless
+    from samestep.launcher.cluster import OneMachine
+    leaderless = OneMachine.leaderless
 
     def counted(self):
         leaderless(self)
         if not any(agent.pid for agent in self.agents.values()) and self._saw_leader:
             print("waits alone", flush=True)
 
-    _OneMachine.leaderless = counted
+    OneMachine.leaderless = counted
 """
 
 

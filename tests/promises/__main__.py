@@ -38,7 +38,8 @@ def torment(cluster, nemesis, rng, seconds, pace):
     cluster.steps = round(300 * pace)
     cluster.revive(cluster.nodes)
     cluster.observe()
-    if rng.random() < 0.7:  # Otherwise the first start meets faults too.
+    # Otherwise the first start meets faults too.
+    if rng.random() < 0.7 or "replace_coordinator" in nemesis.kinds:
         nemesis.settle()
     deadline = time.monotonic() + seconds
     while time.monotonic() < deadline:
@@ -106,6 +107,7 @@ def parse_arguments():
     for name, meaning in {
         "followers": "`balance`, workers that stall, and faults aimed at followers",
         "wide": "8 or 9 machines and two spares, in zones if the seed is even or leaves 1 by 4",
+        "replace": "coordinators are also lost for good, and replaced",
         "prepare": "records come through `prepare=`",
         "origin": "`--recover origin`",
         "same-size": "no `slots`, resize or stop, so no spare of another size may take a place",
@@ -163,6 +165,7 @@ def main():
     kinds = [kind for kind in WEIGHTS if args.mix != "varied" or kind not in NOT_IN_VARIED]
     kinds = [kind for kind in kinds if args.followers or args.wide or kind not in ON_REQUEST]
     kinds = [kind for kind in kinds if not (args.same_size and kind in ("resize", "stop"))]
+    kinds = [kind for kind in kinds if args.replace or kind != "replace_coordinator"]
     nemesis = Nemesis(cluster, random.Random(args.seed), args.faults or kinds)
     finished = False
     try:

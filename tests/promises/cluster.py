@@ -31,6 +31,7 @@ class Node:
         self.name, self.host = name, Host(number)
         self.folder, self.log = folder / name, folder / f"{name}.log"
         self.process = None
+        self.port = 29610  # A coordinator that is replaced comes back on the next, as a spare.
 
     def __repr__(self):
         return self.name
@@ -82,19 +83,25 @@ class Cluster:
         self._shared = ["--checkpoint-dir", folder / "shared"] if shared_checkpoints else []
         self.saved = folder / "shared" if shared_checkpoints else folder  # For `load_state`.
         (folder / "secret").write_text(secrets.token_hex(32))
-        addresses = ",".join(map(self.address, self.coordinators))
-        self.target = ["--coordinators", addresses, "--secret-file", str(folder / "secret")]
+        self._secret = str(folder / "secret")
+        self.list_coordinators()
         self._record = Recorder(self.records, "status")
         self._errors = []
 
     @staticmethod
     def address(coordinator):
-        return f"{coordinator.host.address}:29610"
+        return f"{coordinator.host.address}:{coordinator.port}"
+
+    def list_coordinators(self):
+        """Only processes that start from now on get this list."""
+        addresses = ",".join(map(self.address, self.coordinators))
+        self.target = ["--coordinators", addresses, "--secret-file", self._secret]
 
     def start(self, node):
         common = [*self.target, "--dir", node.folder, "--verbose", *self._shared]
         if node in self.coordinators:
-            node.start(["coordinator", "--listen", self.address(node), *common])
+            spare = ["--spare"] * (self.address(node) not in self.target[1].split(","))
+            node.start(["coordinator", "--listen", self.address(node), *spare, *common])
         else:
             size = ["--machines", self.machines, "--workers", self.workers[self.agents.index(node)]]
             size += ["--zone", self.zones[node]] if self.zones else []

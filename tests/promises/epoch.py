@@ -155,7 +155,8 @@ def main():
     cluster.program = [epoch_worker.__file__, "--records", cluster.records, "--ids", ids]
     cluster.program += ["--files", args.files, "--batch", args.batch]
     started = time.monotonic()
-    kinds = [kind for kind in WEIGHTS if kind != "trap"]  # This program springs none.
+    left_out = "trap", "replace_coordinator"  # This program springs no trap.
+    kinds = [kind for kind in WEIGHTS if kind not in left_out]
     nemesis = Nemesis(cluster, random.Random(args.seed), kinds)
     measurements = run(cluster, nemesis, random.Random(args.seed))
     final = cluster.latest

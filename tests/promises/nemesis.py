@@ -39,6 +39,7 @@ WEIGHTS = {
     "hiccups": 8,
     "strike_followers": 8,
     "narrow_link": 5,
+    "replace_coordinator": 12,
 }
 ON_REQUEST = "hiccups", "strike_followers", "narrow_link"  # Of `--followers` and `--wide`.
 NOT_IN_VARIED = "strike_idlers", "slow_link"  # Its seeds keep the faults that they always drew.
@@ -55,6 +56,8 @@ class Nemesis:
         self._serial = itertools.count()
         self._orphans = []
         self._torn = set()
+        self._needs_all = True  # After a first start or a reboot of all, until the next commit.
+        self._replacing = None  # The command, until it has been seen to succeed.
 
     def note(self, kind, detail):
         self._record(Fault(kind, detail))
@@ -77,6 +80,12 @@ class Nemesis:
         status = self.cluster.wait_for_progress()
         if (seconds := time.monotonic() - started) > 8:
             print(f"slow: {seconds:.0f} s from the last repair to the next commit")
+        self._needs_all = False
+        if self._replacing:
+            if self._replacing.wait(PATIENCE_S):
+                raise Broken(f"replace-coordinator exited {self._replacing.returncode}")
+            self._replacing = None
+            self.cluster.list_coordinators()
         if self._damaged:
             self._prove_caught_up()
         if any(_running(process) for process in self._orphans):
@@ -305,14 +314,32 @@ class Nemesis:
         yield f"{detail} returns with lagging {lagging}, while {informed} stay down"
         cluster.revive(informed)
 
+    def replace_coordinator(self):
+        """One is lost for good. The command runs on through whatever faults come next."""
+        cluster = self.cluster
+        victim = self.rng.choice([cluster.leader(), *cluster.coordinators])
+        is_many = len(self._damaged | {victim}) > len(cluster.coordinators) // 2
+        if is_many or self._replacing or self._needs_all:
+            yield "none can be spared"
+            return
+        self._kill([victim])
+        self._damaged.add(victim)
+        shutil.rmtree(victim.folder, ignore_errors=True)
+        old, victim.port = cluster.address(victim), victim.port + 1
+        cluster.revive([victim])
+        new = cluster.address(victim)
+        self._replacing = cluster.command("replace-coordinator", old, new, "--timeout", 3600)
+        yield f"{old} by {new}"
+
     def kill_everything(self):
         cluster = self.cluster
         self._kill(cluster.nodes)
         details = list(map(self._lose_checkpoints, cluster.agents))
         if self.rng.random() < 0.5:
             details.append(self._damage(cluster.leader()))
-        if self.rng.random() < 0.5:
+        if self.rng.random() < 0.5 and not self._replacing:  # That would need the lost address.
             details.append("all reboot")
+            self._needs_all = True
             for node in cluster.coordinators:
                 self._reboot(node)
         yield ", ".join(details)

@@ -1,6 +1,7 @@
 """The product keeps its promises under faults, and the checker can tell when it does not."""
 
 import os
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -189,6 +190,14 @@ def test_promises_hold_under_random_faults(seed, mix):
 def test_promises_hold_with_followers_and_through_changes_of_schedule(line):
     done = run_module("tests.promises", *line.split())
     assert done.returncode == 0, done.stdout + done.stderr
+
+
+@pytest.mark.slow
+@pytest.mark.usefixtures("namespaces")
+def test_promises_hold_while_coordinators_are_replaced():
+    done = run_module("tests.promises", "--seed", 13, "--replace", "--seconds", 20)
+    assert done.returncode == 0, done.stdout + done.stderr
+    assert re.search(r"replace_coordinator: \S+ by ", done.stdout)
 
 
 @pytest.mark.slow

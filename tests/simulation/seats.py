@@ -4,7 +4,9 @@ Those that lose a seat keep running, with their disks, and may be given any seat
 """
 
 from samestep.core.seats import Seats
+from samestep.protocol.consensus.election import Candidate
 from samestep.protocol.consensus.log import Log
+from samestep.protocol.consensus.messages import Append, Prepare, Promise, Stored
 from samestep.protocol.consensus.node import Node
 from samestep.protocol.consensus.peers import Peers
 from samestep.protocol.consensus.replication import LogFollower, LogLeader
@@ -46,15 +48,33 @@ class SeatHost(Host):
 
 
 class Seated(Scribe):
+    def __init__(self, ledger, host):
+        self.among = host.seats.number
+        super().__init__(ledger, host)
+
     def first_list(self):
         return self.ledger.sets[0].first
 
     def seated(self, seats):
         self.ledger.check_set(self, seats)
+        held = [
+            self.address in x.addresses for x in self.ledger.sets[self.among : seats.number + 1]
+        ]
+        require(all(held) or not self.node.log.voter, "a seat that was another's has a vote")
+        self.among = seats.number
+
+    def send(self, address, message):
+        if isinstance(message, Prepare | Append | Promise | Stored):
+            among = self.ledger.ballots.setdefault(message.ballot, self.among)
+            require(among == self.among, f"{self.address} takes part in another set's term")
+        super().send(address, message)
 
     def write(self, write):
         if write.voter and write.outline.proposal:
             require(write.outline.length == write.outline.openings[-1][1], "an entry follows it")
+        later = self.ledger.sets[self.among + 1 :]
+        if later and isinstance(self.node.role, Candidate) and write.outline.term == write.promised:
+            require(write.outline.proposal == later[0], "a set that has ended takes entries again")
         super().write(write)
 
     def _work(self):
@@ -69,6 +89,7 @@ class Pool(Ledger):
         self.sets, self._minority = [Seats.of(self.addresses[:size])], size // 2
         self.hosts = {address: SeatHost(address, self.sets[0]) for address in self.addresses}
         self.zeal = world.random.choice([0.1, 0.3, 1])
+        self.ballots = {}  # The number of each one's set.
         self._begun = set()  # The changes that may yet come into force.
         self._empty = {}  # The change by which each got a seat that it has yet to fill.
 

@@ -98,7 +98,7 @@ def verify_job(
 def _read_copies(target: Target, shared: Location | None, timeout_s: float) -> Copies:
     copies = Copies()
     if target.folder is None:
-        copies.add_coordinators(target.addresses, target.secret, timeout_s)
+        copies.add_coordinators(target.coordinators(timeout_s), target.secret, timeout_s)
     else:
         copies.add_folders(_ledgers(target.folder))
     if shared:

@@ -363,7 +363,8 @@ class Node:
         self.log.enter(seats, keeps_vote=self.peers.seats.number in seats.tenure(self._me))
         self.boot = self._random.getrandbits(63)
         self.peers = self.peers.among(seats)
-        self.role, self._deferred_ticks, self._announced = None, 0, None
+        self.role = self._promise = self._announced = None
+        self._deferred_ticks = 0
         if not (was_reporting and self.peers.is_seated):
             self._resign()
         self._listener.seated(seats)
