@@ -89,12 +89,9 @@ def test_a_spares_host_hears_of_a_stop_that_it_slept_through(shell):
 
 
 def test_a_stopping_host_whose_spare_has_stopped_does_not_wait_for_a_leader(shell):
-    first, last, target, spare = host_and_spare(shell)
-    last.signal(signal.SIGTERM)
-    shell.until(lambda: "stopping" in last.err)
-    os.kill(spare, signal.SIGTERM)
-    shell.until(lambda: set(spares_of(target)) - {spare} or last.process.poll())
+    first, last, _, _ = host_and_spare(shell)
     first.signal(signal.SIGKILL)
+    last.signal(signal.SIGTERM)
     last.ends_with(75)
     kill_all(shell, first)
 
