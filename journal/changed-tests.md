@@ -92,3 +92,14 @@ See `named-evaluations.md`.
 | `tests/open/test_late_data.py` | Its case passes, and has moved to `tests/interface/test_carried_data.py`. It now has the case that is left |
 | `test_a_generator_that_is_first_used_at_the_step_of_a_kill` | The donor's search now sees that generator before any doubt arises. A hidden one must still lead to the trial, and both must give the unbroken result |
 | `reference_model` in `tests/programs` | It must now carry nothing |
+
+## SIGTERM as a notice
+
+See `leaving-with-notice.md`.
+
+| Test | Change |
+| --- | --- |
+| `test_sigterm_on_a_host_that_reaches_only_the_followers_stops_the_job` | The host was a spare, which now just goes. It is a member of a job with no spare, and must still stop the job |
+| `test_a_stopping_host_whose_spare_has_stopped_does_not_wait_for_a_leader` | It signalled the spare itself, which the launcher now does first. The leader is killed before the signal, and the host must still exit 75 long before its deadline |
+| The simulator's fault `stop` on an agent, and four stories | They call `take_notice`, which is what SIGTERM now does. Their assertions are the same |
+| `test_only_the_pod_that_is_ended_exits_and_its_replacement_resumes` | Only its set-up is now shared with another test |
