@@ -50,6 +50,7 @@ A shrink costs 1.03 steps of the new size. A swap costs 1.6, and misses the goal
 
 - We took the roster's `may_shrink` for current. It was set only in a roll call, so in a new job's first view `balance` was unknown, and a notice stopped the job. The simulator found it in 4 of 200 seeds.
 - A leaver that follows was looked at again only at the next tick. Fast steps reached the job's end first, and the end waited for it. Each view now begins with that look.
+- A leaver waited for the others' checkpoint to be usable, which takes a later digest. A large state got that 64 steps on, after the notice (seed 2308). The leader now asks for it.
 - Any donor's closed link ended the view, long after it had given the state. A donor that leaves makes that usual, so it counts only at the view's first step.
 
 ## The simulator

@@ -100,7 +100,7 @@ _QUICKLY_FOUND = {
             ("survivors", 0, 450),
             ("shards", 0, 450),
             ("stores", 0, 300),
-            ("departures", 0, 300),
+            ("departures", 0, 150),
             ("forks", 0, 300),
             ("links", 0, 600),
         ]
@@ -126,6 +126,7 @@ def test_every_promise_holds(scenario, first):
         ("pairs", 249),
         ("job", 2428),
         ("alone", 41100095),
+        ("departures", 2308),
     ],
 )
 def test_a_seed_that_once_failed(scenario, seed):

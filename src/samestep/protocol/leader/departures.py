@@ -16,9 +16,11 @@ No entry of the ledger records a notice. A machine that goes too soon is an ordi
 
 from math import inf
 
+from msgspec.structs import replace
+
 from samestep.core.entries import StateSource, View
 from samestep.core.errors import DEPARTURE, Exit
-from samestep.core.messages.agents import ExitOrder, Heartbeat
+from samestep.core.messages.agents import Action, ExitOrder, Heartbeat
 from samestep.core.shards.placement import holders
 from samestep.protocol.layout import contributors
 from samestep.protocol.leader.carried import is_needed_by_all
@@ -172,4 +174,6 @@ def _has_last_copy(term: Term, heartbeat: Heartbeat) -> bool:
     is_made = newest_checkpoint(history, staying, own[0].step, history.cursor) is not None
     if not is_made and term.checkpoint_schedule.step is None:
         term.checkpoint_schedule.hasten()
+    elif is_made and term.directive.action is Action.RUN and not term.directive.check:
+        term.tell_all(replace(term.directive, check=True))  # A resume needs a later digest.
     return True
