@@ -103,3 +103,10 @@ See `leaving-with-notice.md`.
 | `test_a_stopping_host_whose_spare_has_stopped_does_not_wait_for_a_leader` | It signalled the spare itself, which the launcher now does first. The leader is killed before the signal, and the host must still exit 75 long before its deadline |
 | The simulator's fault `stop` on an agent, and four stories | They call `take_notice`, which is what SIGTERM now does. Their assertions are the same |
 | `test_only_the_pod_that_is_ended_exits_and_its_replacement_resumes` | Only its set-up is now shared with another test |
+
+## Streamed gradients
+
+| Test | Change |
+| --- | --- |
+| `lose_a_machine_in_a_step_with_no_update` | Its planted bug needs a step that ends before the pieces have moved. Sums now take more messages, so none of its 30 seeds had one. The story delays the blocks by 0.1 s. The seeds and checks are as before |
+| The simulator's sharded worker | It gives each slot's pieces after that slot, asks for room, and says which it leaves out. It used to give all at the end. The checks of sums, norms and pieces are as before |
