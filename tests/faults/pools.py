@@ -1,6 +1,10 @@
 """A pool on loopback addresses. Each machine that comes has a new address and an empty disk."""
 
+import os
+import signal
+from contextlib import suppress
 from itertools import count
+from pathlib import Path
 from types import SimpleNamespace
 
 from samestep.core.errors import Exit
@@ -46,7 +50,10 @@ class Pool(Cluster):
         name, host = f"agent-{number}", f"{network_of_this_process()}.{number}"
         options = self.options | self.where | {"dir": self.folder / name, "host": host} | options
         arguments = *flags(options), script or self.script, *flags(self.program | (program or {}))
-        self.spawn(name, [*prefix, *SAMESTEP, "launch", *arguments])
+        self.spawn(
+            name,
+            ["env", f"POOL_HOST={self.folder / name}", *prefix, *SAMESTEP, "launch", *arguments],
+        )
         return name
 
     def has(self, machines, *, spares=0):
@@ -58,6 +65,20 @@ class Pool(Cluster):
 
         first = self.status(fits)
         return self.status(lambda now: fits(now) and now.committed_steps > first.committed_steps)
+
+    def kill_hosts(self, *names):
+        """As a power cut would, with no moment in which a part of a machine sees the rest gone."""
+        self.signal_hosts(signal.SIGSTOP, *names)
+        self.signal_hosts(signal.SIGKILL, *names)
+        for name in names:
+            self.processes[name].wait()
+
+    def signal_hosts(self, number, *names):
+        marks = {f"POOL_HOST={self.folder / name}".encode() for name in names}
+        for pid in self.descendants():
+            with suppress(OSError):
+                if marks & {*Path(f"/proc/{pid}/environ").read_bytes().split(b"\0")}:
+                    os.kill(pid, number)
 
     def exit_code(self, name):
         self.until(lambda: not self.alive(name), f"{name} to exit")

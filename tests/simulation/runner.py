@@ -2,7 +2,20 @@
 
 from functools import partial
 
-from . import churn, consensus, departures, forks, job, links, moves, pools, seats, shards, stores
+from . import (
+    churn,
+    consensus,
+    departures,
+    forks,
+    job,
+    links,
+    moves,
+    pools,
+    seats,
+    sets,
+    shards,
+    stores,
+)
 from .world import Violation, World
 
 SCENARIOS = {
@@ -21,6 +34,7 @@ SCENARIOS = {
     "stores": stores.simulate,
     "forks": forks.simulate,
     "pools": pools.simulate,
+    "sets": sets.simulate,
     "links": links.simulate,
     "departures": departures.simulate,
 }

@@ -6,6 +6,8 @@ import pytest
 
 from samestep.protocol.leader.newcomers import Newcomers
 from samestep.protocol.member.steps import Steps
+from samestep.storage import pool_sets
+from samestep.storage.archive import Archive
 
 from .planted import plant
 from .runner import run_seed
@@ -34,3 +36,24 @@ def test_a_planted_bug_is_caught_in_a_pool(bug):
     with plant(*_BUGS[bug]), pytest.raises(Violation, match="Violation: "):
         for seed in range(200):
             run_seed("pools", seed)
+
+
+_SET_BUGS = {
+    "no fence": (Archive.segments, "if own and (", "if False and ("),
+    "only a formed set fences": (Archive.segments, "sets.claimed > own.claimed or", ""),
+    "a claim is not exclusive": (pool_sets.form, "if not create_new(", "if None is create_new("),
+    "a set begins empty": (pool_sets.form, "if payloads:", "if False:"),
+    "a claim is taken for a set": (Archive.segments, "(own or sets).formed", "(own or sets)[0]"),
+}
+
+
+def test_no_set_of_coordinators_loses_what_another_has_saved():
+    events = sum((run_seed("sets", seed) for seed in range(150)), Counter())
+    assert events["write fenced"] and events["set not formed"] and events["set taken up"]
+
+
+@pytest.mark.parametrize("bug", _SET_BUGS)
+def test_a_planted_bug_is_caught_among_sets(bug):
+    with plant(*_SET_BUGS[bug]), pytest.raises(Violation, match="Violation: "):
+        for seed in range(500):
+            run_seed("sets", seed)

@@ -5,12 +5,22 @@ from typing import Annotated
 from typer import Option
 
 from samestep.agent.drain import drain as drain_folder
-from samestep.cli.options import ByCoordinators, ByFolder, Coordinators, Json, SecretFile, Timeout
+from samestep.cli.options import (
+    ByCoordinators,
+    ByFolder,
+    CheckpointDir,
+    Json,
+    SecretFile,
+    Timeout,
+)
 from samestep.cli.status import print_status
 from samestep.client import TIMEOUT_S, Target
 from samestep.core.errors import NOTICE_S, UsageError
 from samestep.core.messages.agents import ResizeRequest
 from samestep.launcher.options import MAX_MACHINES
+from samestep.storage import pool_sets
+from samestep.storage.archive import Archive
+from samestep.system.paths import locate
 
 
 def stop(
@@ -26,7 +36,8 @@ def stop(
 
 
 def resume(
-    coordinators: Coordinators,
+    coordinators: ByCoordinators = None,
+    checkpoint_dir: CheckpointDir = None,
     machines: Annotated[
         int | None,
         Option(
@@ -36,7 +47,15 @@ def resume(
     secret_file: SecretFile = None,
     timeout: Timeout = TIMEOUT_S,
 ) -> None:
-    """Open a halted job's next run, for agents that you start yourself."""
+    """Open a halted job's next run, for agents that you start yourself, or for a pool."""
+    if (coordinators is None) == (checkpoint_dir is None) or (checkpoint_dir and machines):
+        raise UsageError("give --coordinators, or for a pool with its own only --checkpoint-dir")
+    if checkpoint_dir is not None:
+        if halt := pool_sets.last_halt(shared := locate(checkpoint_dir))[0]:
+            pool_sets.ask_to_resume(shared, halt)
+        elif not Archive(shared).segments():
+            raise UsageError(f"{shared} holds no job")
+        return print("the pool may go on: start its machines")
     number = Target.of_options(None, coordinators, secret_file).resume(machines or 0, timeout)
     print(f"run {number} is open: start its agents")
 

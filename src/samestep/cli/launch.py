@@ -49,12 +49,8 @@ def launch(
         source = context.get_parameter_source("hosts")  # Slurm's list says nothing of a pool.
         is_typed = source is not None and source.name == "COMMANDLINE"
         options.refuse_beside_pool(hosts=hosts if is_typed else None, spares=spares or None)
-        if coordinators.isdecimal():
-            raise UsageError(
-                "a pool's coordinators run on machines that stay: start them with "
-                "`samestep coordinator`, and give their HOST:PORT as --coordinators A,B,C"
-            )
-        join_pool(options, folder, split_addresses(coordinators), host, secret_file).exit()
+        given = int(coordinators) if coordinators.isdecimal() else split_addresses(coordinators)
+        join_pool(options, folder, given, host, port, secret_file).exit()
     if hosts is None:
         raise UsageError("name the machines with --hosts, or give --pool LEAST-MOST")
     if not coordinators.isdecimal():

@@ -42,6 +42,7 @@ class Archivist:
         *,
         job: Callable[[], int],
         check: Callable[[Location], None] = lambda _: None,
+        own_set: int | None = None,
     ) -> None:
         """`job` gives the id of the ledger's job, which is 0 until it has a view.
 
@@ -49,7 +50,7 @@ class Archivist:
         """
         self._check = check
         self.checkpoint_dir, self._ledger, self._job = checkpoint_dir, ledger, job
-        self._archive = Archive(checkpoint_dir)
+        self._archive = Archive(checkpoint_dir, own_set, stays=True)
         self.saved = 0  # How many entries the copy is known to hold.
         self._turn = asyncio.Lock()
         # The copy is read back at first, and before a good halt, while the ledger can still repair

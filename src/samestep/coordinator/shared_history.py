@@ -25,7 +25,7 @@ from samestep.core.os_text import storable
 from samestep.core.seats import Seats
 from samestep.protocol import unsaved
 from samestep.protocol.history import History
-from samestep.storage import adoption, tokens
+from samestep.storage import adoption, pool_sets, tokens
 from samestep.storage.checkpoints import Checkpoints
 from samestep.storage.claims import FolderClaim, claim_shared, require_unclaimed
 from samestep.storage.tenancy import RENEW_S, Tenancy
@@ -62,6 +62,7 @@ class SharedFolder:
         """
         self.former = former
         self.home = own.parent if launched else own  # The --dir that the user has given.
+        self.own_set = pool_sets.own_set(self.home)[0]
         # Of the run that last got further: its entry, and how many came before its folder was used.
         self.last_run: Run | None = None
         self.before_folder = self._before_view_folder = 0
@@ -477,7 +478,11 @@ class SharedHistory:
             known = list(history.shared_folders), history.proven_folder, history.job
             folder = await on_a_thread(partial(self._shared.find, *known))
             found = Archivist(
-                folder, self._ledger, job=lambda: history.job, check=self._require_token
+                folder,
+                self._ledger,
+                job=lambda: history.job,
+                check=self._require_token,
+                own_set=self._shared.own_set,
             )
             self._archivist = self._archivist or found
         return self._archivist

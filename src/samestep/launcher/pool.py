@@ -1,25 +1,31 @@
 """Runs one machine of a pool, as `samestep launch --pool` does.
 
-It never opens a run. Whatever adds machines to a pool knows nothing of the job, so a machine that
-comes after a stop, a failure or the finish must not begin it again.
+It opens no run unasked. Whatever adds machines to a pool knows nothing of the job, so a machine
+that comes after a stop, a failure or the finish must not begin it again.
 """
 
 import asyncio
 import logging
+import socket
+from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
 
-from samestep.core.errors import NO_OPEN_RUN, trying_to
+from samestep.core.errors import NO_OPEN_RUN, UsageError, trying_to
 from samestep.core.messages.status import Status
 from samestep.launcher.cluster import SHARED_S, OneMachine, answers
 from samestep.launcher.commands import Commands
+from samestep.launcher.hosts import await_own_name
 from samestep.launcher.logs import log_as
 from samestep.launcher.options import AgentOptions, check_coordinator_count
+from samestep.launcher.own_set import LAST_PORT, serve_pool
 from samestep.launcher.progress import Progress
 from samestep.launcher.run_folder import RunFolder
 from samestep.launcher.supervisor import RunResult
 from samestep.storage.run_files import Note
 from samestep.system.lock import make_lock
 from samestep.system.paths import locate
+from samestep.transport.access import read_secret
 
 log = logging.getLogger(__name__)
 
@@ -27,12 +33,17 @@ log = logging.getLogger(__name__)
 def join_pool(
     options: AgentOptions,
     folder: Path,
-    addresses: list[str],
+    coordinators: list[str] | int,
     host: str | None,
+    port: int,
     secret_file: Path | None,
 ) -> RunResult:
-    """Returns when the job is over for this machine. `addresses` are the coordinators'."""
-    check_coordinator_count(len(addresses))
+    """Returns when the job is over for this machine.
+
+    `coordinators` are their addresses, or their number if the pool is to run them itself.
+    """
+    addresses = [] if isinstance(coordinators, int) else coordinators
+    check_coordinator_count(coordinators if isinstance(coordinators, int) else len(addresses))
     log_as(host or "samestep", verbose=options.verbose)
     home = RunFolder(folder)
     secret_file = secret_file and secret_file.absolute()
@@ -46,13 +57,21 @@ def join_pool(
         crew=0,
         agent_listen=host and f"{host}:0",
     )
-    supervisor = PoolMachine(commands, 0)
+    read_secret(secret_file)
     shared = options.checkpoint_dir and locate(options.checkpoint_dir)
     if not asyncio.run(answers(shared, SHARED_S)):
         log.warning("%s does not answer, so this host starts without looking at it", shared)
     home.refuse_if_used(home.path, home.path / "agent-0")
     with trying_to(f"use {home.path}"):
         make_lock(home.path)
+    if isinstance(coordinators, int):
+        assert shared is not None
+        if port > LAST_PORT:
+            raise UsageError(f"a pool's coordinators need a --port of at most {LAST_PORT}")
+        commands = replace(commands, host=own_address(host))
+        commands = replace(commands, agent_listen=f"{commands.host}:0")
+        return serve_pool(commands, shared, seats=coordinators, port=port)
+    supervisor = PoolMachine(commands, 0)
     is_bare = not home.ledgers()  # Otherwise its note is that of the ledgers' own coordinators.
     if is_bare:
         home.attend()
@@ -62,6 +81,17 @@ def join_pool(
     if is_bare and end.status is not None:
         home.note_end(0)
     return end
+
+
+def own_address(host: str | None) -> str:
+    """Where the pool's other machines reach this one: at `host`, or at its own name's address."""
+    if host is not None:
+        await_own_name(host)
+        return host
+    with suppress(OSError):
+        if not (found := socket.gethostbyname(socket.gethostname())).startswith("127."):
+            return found
+    raise UsageError("this machine's name has no address that others can reach: give --host")
 
 
 class PoolMachine(OneMachine):

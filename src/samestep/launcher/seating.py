@@ -76,7 +76,7 @@ class Seating:
         self._home, self._listed = RunFolder(commands.folder), Seats.of(commands.addresses)
         self._seats = commands.seats or self._listed
         self._summoned: dict[str, float] = {}
-        self._every_s = max(1.0, commands.crew / _OFFERS_A_SECOND)
+        self._every_s = max(1.0, max(commands.crew, commands.machines) / _OFFERS_A_SECOND)
         self.attends = bool(commands.coordinators)  # Whether commands can reach the job by --dir.
         self._offered: tuple[Offer | None, float] = None, -inf
 

@@ -13,7 +13,7 @@ import secrets
 import struct
 import threading
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -60,6 +60,18 @@ def tenants(folder: Location) -> list[str]:
     return []
 
 
+def require_vacant(folder: Location, is_own: Callable[[str], bool]) -> None:
+    """Raises `UsageError` if a live job holds it whose coordinators are not `is_own`."""
+    if not all(map(is_own, found := tenants(folder))):
+        Tenancy(folder, ()).require_lapse(found)
+
+
+def evict(folder: Location) -> None:
+    """Ends the hold of coordinators that can no longer add to the history, even if they live."""
+    for name in _LOCK, _LEASE:
+        (folder / name).unlink(missing_ok=True)
+
+
 def _name(coordinators: Iterable[str]) -> bytes:
     return ",".join(sorted(coordinators)).encode()
 
@@ -91,6 +103,14 @@ class Tenancy:
         """A seat has changed hands. It does not block, and the folder is told by the next hold."""
         self._names |= {_name(before), _name(now)}
         self._ours = _name(now)
+
+    def require_lapse(self, holders: list[str]) -> None:
+        """Raises `UsageError` unless all that they have left is a lease that nobody renews."""
+        with trying_to(f"read {self._folder}"):
+            if lease := self._lease():
+                self._has_lapsed(lease)
+            elif tenants(self._folder):
+                raise self._in_use(_name(holders))
 
     def lock_soon(self) -> None:
         """Shares the leader's lock, if that can be had, so that a change of leader keeps it."""

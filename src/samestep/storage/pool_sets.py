@@ -1,0 +1,130 @@
+"""The sets of coordinators of a pool that has its own. Only the latest may add to the history.
+
+    history/setN.claimed   made exclusively, by the one machine that may form set N
+    history/setN.entries-  that set's copy of the history, which begins with all that was there
+    history/setN.formed    from now on that copy is the history
+    samestep.set-N         where the set is, rewritten for as long as it has a leader
+    samestep.resume-H      the halt with the digest H is not to keep the pool down
+
+A set counts an entry as saved only if it finds no later claim after writing it, and a machine
+copies the history only after making its claim. So the copy has all that was ever counted, however
+long anybody pauses. No clock has a part in that. See journal/pool-coordinators.md.
+
+Every function may block, and raises `DataError` if the folder fails.
+"""
+
+import secrets
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from samestep.core import entries
+from samestep.core.entries import Halt
+from samestep.core.errors import DataError, trying_to
+from samestep.core.seats import Seats
+from samestep.storage.archive import Archive, Superseded
+from samestep.storage.claims import create_new
+from samestep.storage.tenancy import evict
+from samestep.system.atomic import write_durably
+from samestep.system.paths import Location
+
+_OWN = "samestep.set"
+
+
+class Sign(msgspec.Struct, frozen=True):
+    """What a set says of itself."""
+
+    number: int
+    name: str  # Random, since a folder may be emptied and used again.
+    seats: Seats
+    protocol: int
+    is_closed: bool = False  # Its coordinators have left at the end of a run.
+    beat: str = ""
+
+
+class Latest(NamedTuple):
+    claimed: int  # Zero if no set ever was.
+    is_formed: bool
+    sign: Sign | None
+
+
+def latest(folder: Location) -> Latest:
+    archive = Archive(folder)
+    claimed, formed = archive.sets()
+    for path in (folder / f"{_OWN}-{claimed}", archive.mark(claimed, "formed")) if claimed else ():
+        with trying_to(f"read {path}"), suppress(FileNotFoundError, msgspec.DecodeError):
+            sign = msgspec.json.decode(path.read_bytes(), type=Sign)
+            return Latest(claimed, formed == claimed, sign)
+    return Latest(claimed, False, None)
+
+
+def form(folder: Location, sign: Sign) -> bool:
+    """Returns False if another machine was first, or has claimed a later set meanwhile."""
+    old, own = Archive(folder), Archive(folder, sign.number)
+    with trying_to(f"write to {folder}"), suppress(Superseded):
+        if not create_new(own.mark(sign.number, "claimed"), sign.name.encode()):
+            return False
+        show(folder, sign)
+        source, payloads = -1, []
+        while source != (source := old.sets().formed):  # A set that was slow to form has done so.
+            payloads = old.read()
+        own.segments()
+        show(folder, sign)
+        if payloads:
+            own.create(payloads)
+        write_durably(own.mark(sign.number, "formed"), msgspec.json.encode(sign))
+        own.segments()
+        if sign.number > 1:
+            evict(folder)
+        own.remove_sets_before(source)
+        (folder / f"{_OWN}-{sign.number - 2}").unlink(missing_ok=True)
+        return True
+    return False
+
+
+def show(folder: Location, sign: Sign) -> None:
+    content = msgspec.json.encode(msgspec.structs.replace(sign, beat=secrets.token_hex(8)))
+    with trying_to(f"write to {folder}"):
+        write_durably(folder / f"{_OWN}-{sign.number}", content)
+
+
+def last_halt(folder: Location) -> tuple[Halt | None, bool]:
+    """The halt in which the history ends, and whether the user has asked to go on from it."""
+    archive = Archive(folder)
+    while True:
+        segments = archive.segments()
+        try:
+            last = entries.decode(payload) if (payload := archive.last(0)) else None
+        except DataError:
+            if segments == archive.segments():
+                raise
+        else:
+            if not isinstance(last, Halt):
+                return None, False
+            with trying_to(f"read {folder}"), suppress(FileNotFoundError):
+                return last, bool(_resume_mark(folder, last).read_bytes())
+            return last, False
+
+
+def ask_to_resume(folder: Location, halt: Halt) -> None:
+    with trying_to(f"write to {folder}"):
+        write_durably(_resume_mark(folder, halt), b"asked\n")
+
+
+def _resume_mark(folder: Location, halt: Halt) -> Location:
+    return folder / f"samestep.resume-{entries.digest_of(halt):016x}"
+
+
+def own_set(home: Path) -> tuple[int | None, str]:
+    """The number and the name of the set to which the ledgers in this --dir belong, if any."""
+    with trying_to(f"read {home}"), suppress(FileNotFoundError, NotADirectoryError):
+        number, name = (home / _OWN).read_text().split()
+        return int(number), name
+    return None, ""
+
+
+def note_own_set(home: Path, sign: Sign) -> None:
+    with trying_to(f"write to {home}"):
+        write_durably(home / _OWN, f"{sign.number} {sign.name}\n".encode())
