@@ -20,6 +20,8 @@ _PORTS = count(20_000, 100)
 
 
 class OwnPool(Pool):
+    _sign = None
+
     def __init__(self, folder, **options):
         super().__init__(folder, coordinators=0, port=next(_PORTS), **options)
 
@@ -29,7 +31,9 @@ class OwnPool(Pool):
 
     @property
     def sign(self):
-        return pool_sets.latest(self.shared).sign
+        """A set is claimed a moment before it has one."""
+        self._sign = pool_sets.latest(self.shared).sign or self._sign
+        return self._sign
 
     def poll(self, timeout_s=1.0):
         if sign := self.sign:

@@ -101,13 +101,18 @@ class Url:
 
 
 def _request(store: Any, method: str, url: str, *arguments: object, **options: object) -> Any:
-    """S3 refuses an expired token with 400. To a HEAD it cannot say why, so a GET then asks."""
+    """S3 refuses an expired token with 400. To a HEAD it cannot say why, so a GET then asks.
+
+    That also finds the object for which a store has refused an exclusive write without saying so.
+    """
     try:
         return getattr(store, method)(url, *arguments, **options)
     except OSError as error:
         if error.errno == errno.EINVAL:
             with suppress(FileNotFoundError):
                 store.cat_file(url, start=0, end=1)
+                if options.get("mode") == "create":
+                    raise FileExistsError(errno.EEXIST, "it exists") from None
         raise
 
 
