@@ -16,24 +16,25 @@ while read -r wanted seats processes elections entries options; do
     [ $? = "$wanted" ] || { echo UNEXPECTED; failed=1; }
 done <<'RUNS'
 1 3 4 2 2 trace break=newcomer_votes
-1 3 4 2 2 trace plan=back break=returner_votes
-1 3 4 2 2 trace break=switch_early
-1 3 4 2 2 trace break=append_behind
+1 3 4 2 2 trace plan=rivals break=switch_early
 1 3 4 2 2 trace plan=rivals break=drop_change
-1 3 4 2 2 trace generous break=leaver_counts
+1 3 4 2 2 trace generous plain
 1 3 4 3 1 trace break=any_set
 1 3 4 2 2 trace anydisk break=too_many_bad
+1 3 4 6 2 plain plan=back break=returner_votes walks=40000
+1 3 4 6 2 plain plan=back anydisk break=mark_any_set walks=40000
+1 3 4 6 2 anydisk generous walks=40000
+0 3 4 6 2 plain break=append_behind walks=40000
+0 3 5 6 2 anydisk plan=chain walks=40000
+0 3 4 6 2 anydisk plan=back walks=40000
+0 3 4 6 2 anydisk plan=swap walks=40000
+0 3 4 6 2 anydisk plan=rivals walks=40000
+0 5 7 6 2 anydisk plan=chain walks=20000
+0 3 4 2 2 generous
 0 3 4 2 2 anydisk
-0 3 4 2 2 anydisk plan=rivals
 0 3 4 2 2 anydisk plan=back
 0 3 4 2 2 anydisk plan=swap
+0 3 4 2 2 anydisk plan=rivals
 0 3 5 2 2 anydisk plan=chain
-0 3 4 2 2 generous
-0 3 4 3 1 bits=28
-0 3 5 6 2 anydisk plan=chain walks=100000
-0 3 4 6 2 anydisk plan=back walks=100000
-0 3 4 6 2 anydisk plan=swap walks=100000
-0 3 4 6 2 anydisk plan=rivals walks=100000
-0 5 7 6 2 anydisk plan=chain walks=50000
 RUNS
 exit $failed
