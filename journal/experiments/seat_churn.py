@@ -25,11 +25,13 @@ def test_churn(make, has_fixed_bits, tmp_path):  # noqa: F811
         goes_on(job)
         killed, warned = draw.choice([(1, 0), (0, 1), (0, 2), (1, 1), (0, 3)])
         victims, began = draw.sample(seats, killed + warned), time.monotonic()
+        date = time.time()
         for at, host in enumerate(victims):
             job.signal(signal.SIGKILL if at < killed else signal.SIGTERM, f"agent-{host}")
         now = job.seats(set(victims).isdisjoint)
         took_s, codes = time.monotonic() - began, [job.code(host) for host in victims]
         print(f"{killed} killed, {warned} warned: {seats} to {now} in {took_s:.1f} s, {codes}")
+        print("  faults:", [each.reason for each in job.status().faults if each.time > date])
         for host in victims:
             if draw.random() < 0.5:
                 shutil.rmtree(job.folder / f"agent-{host}")

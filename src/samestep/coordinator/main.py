@@ -166,6 +166,7 @@ class Coordinator:
         self._address, self._folder = address, folder
         self._history = History()
         self._leader: Leader | None = None
+        self._last_leader = address
         self._takeover = Takeover(self._history, address, coordinators)
         self._evaluations = EvaluationScheduler(self, self._history)
         self._callers: dict[Link, int | str] = {}  # An agent's id, or a coordinator's address.
@@ -228,6 +229,8 @@ class Coordinator:
         self.now()
         if self._leader is not None:
             self._leader.tick()
+        if (lead := self.replica.lead) and lead.is_heard:
+            self._last_leader = lead.address
         is_in_step = bool(self._leader and not self._leader.is_between_views)
         self._seating.tick(self._machine_timeout_s, is_in_step=is_in_step)
         self.replica.announce(lacks_machines=bool(self._leader and self._leader.lacks_machines))
@@ -321,7 +324,9 @@ class Coordinator:
             self._watchers.tell_end()
 
     def _become_leader(self, term: int, *, needs_token: bool = False) -> None:
-        self._leader = Leader(self, self._history, term, needs_token=needs_token)
+        is_heir = self._last_leader not in self.replica.seats.addresses
+        self._leader = Leader(self, self._history, term, needs_token=needs_token, is_heir=is_heir)
+        self._last_leader = self._address
         for agent in self.agents:
             self.send(agent, HeartbeatReply(self._leader.term.directive))
 

@@ -220,7 +220,8 @@ class OneMachine(Supervisor):
             # stopping, it has lost its connections, or its agent is down or has yet to be seen.
             settled = all(agent.pid and agent.agent_id for agent in self.agents.values())
             quiet = settled and self.client.connected and not self.stopping
-            if self.commands.coordinators or not (quiet and self.agents):
+            shows_progress = self._place == 0 and not self.commands.options.pool
+            if self.commands.coordinators or shows_progress or not (quiet and self.agents):
                 return
             if time.monotonic() > ping_at:  # A link that has fallen silent still counts as up.
                 if not await self.client.is_led(_PING_S):

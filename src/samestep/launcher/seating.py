@@ -130,9 +130,8 @@ class Seating:
     def _offer(self, client: Client, now: float) -> None:
         offer = self._offer_now()
         is_due = offer != self._offered[0] or now > self._offered[1] + self._every_s
-        if (
-            is_due and self._host and self._supervisor.commands.run
-        ):  # Until then it may yet be refused.
+        is_accepted = bool(self._supervisor.commands.run)  # Its list may yet be refused.
+        if is_due and is_accepted and self._host:
             self._offered = offer, now
             client.send(offer)
 
@@ -201,7 +200,10 @@ class Seating:
             with closing(Client(sorted(addresses), self._supervisor.secret)) as scout:
                 await scout.is_led(_SEARCH_S)
             for word in scout.words.values():
-                if word.seats.succeeds(client.seats) or (
+                # One that does not lead may be left over from before this run's set was formed.
+                is_later = word.seats.succeeds(client.seats)
+                is_trusted = word.leads or not self._supervisor.commands.run
+                if (is_later and is_trusted) or (
                     word.leads and self._is_in_place_of_dead_hosts(word)
                 ):
                     client.call(word.seats)

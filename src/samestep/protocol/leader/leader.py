@@ -51,16 +51,26 @@ from samestep.protocol.ports import LeaderPort
 
 class Leader:
     def __init__(
-        self, port: LeaderPort, history: History, term: int, *, needs_token: bool = False
+        self,
+        port: LeaderPort,
+        history: History,
+        term: int,
+        *,
+        needs_token: bool = False,
+        is_heir: bool = False,
     ) -> None:
-        """With `needs_token`, the open run gets a new entry before its next view."""
+        """With `needs_token`, the open run gets a new entry before its next view.
+
+        It `is_heir` if the last leader has given its seat away, which is no fault.
+        """
         self.term = Term(port, history, term)
         self._port, self._history = port, history
         self._arrivals = Arrivals(self.term, needs_token=needs_token)
         self.newcomers = Newcomers(self.term)
         self._cover = Cover(history, self.term.roster)
         reason = "a new leader took over" if self.term.members else ""
-        self._phase: RollCall | Running = RollCall(self.term, self._cover, EndOfView(reason))
+        end = EndOfView(reason, planned=is_heir)
+        self._phase: RollCall | Running = RollCall(self.term, self._cover, end)
         self._appended_at: float | None = None  # Set while an entry is on its way to a majority.
         self._queued: list[Resize | Evaluation] = []
         self._must_halt: ExitOrder | None = None
