@@ -179,6 +179,7 @@ def test_it_logs_and_saves_what_the_stock_trainer_does(shell, name):
 def test_the_ranks_share_an_evaluation_with_metrics(shell):
     """Whichever rank takes the first part waits in it, until the other has done one."""
     plan = {"kind": "classifier", "held_out": 80, "args": {"max_steps": 1}}
+    plan["args"]["skip_memory_metrics"] = False
     ours = Folder(shell, "ours", plan)
     (ours.path / "meet").touch()
     ours.run("--workers", 2)
@@ -186,3 +187,4 @@ def test_the_ranks_share_an_evaluation_with_metrics(shell):
     assert set(ranks[1:21]) == {"0", "1"}
     assert len(ranks) < 2 * 40  # It evaluates twice, and each time has 20 batches.
     assert ours.result["last"]["eval_rows"] == 80
+    assert "train_mem_cpu_alloc_delta" in ours.result["output"][2]

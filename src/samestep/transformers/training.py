@@ -104,7 +104,7 @@ class Training:
                 if stops:
                     break
         ranks.follow(trainer, job.rank)
-        return self._end(job)
+        return self._finalize_training(job)
 
     def _state(self) -> dict[str, Any]:
         trainer, extra = self._trainer, self._options.extra_state
@@ -185,7 +185,8 @@ class Training:
             trainer._save_checkpoint(trainer.model_wrapped, None)
             self._fire("on_save")
 
-    def _end(self, job: Job) -> Any:
+    def _finalize_training(self, job: Job) -> Any:
+        """The memory tracker goes by its caller's name."""
         trainer, state, progress = self._trainer, self._trainer.state, self.progress
         loss = (progress.earlier_loss + progress.window_loss) / max(state.global_step, 1)
         steps = state.global_step - job.first_step
