@@ -35,8 +35,8 @@ def mean_loss(part):
 
 passing("starting", 0, os.environ.get("RANK"))
 data = samestep.Manifest.from_counts([5000])
-layout = {"slots": 12, "balance": True, "steps": options.steps}
-with samestep.join(data, seed=5, global_batch=24, state=state, **layout) as job:
+layout = {"slots": 7, "balance": True, "steps": options.steps}
+with samestep.join(data, seed=5, global_batch=14, state=state, **layout) as job:
     for step, loss in samestep.torch.train(
         job, model, optimizer, mean_loss, 1.0, shard=True, copies=2
     ):

@@ -258,7 +258,8 @@ def _merge_pieces(ours: HeldPieces, theirs: HeldPieces, step: int) -> HeldPieces
             "given to `Sharded` and its `update` must depend only on the piece and on `state`.",
         )
     updates = theirs.updates if ours.updates is None else ours.updates
-    return HeldPieces(ours.sharding, ours.digests | theirs.digests, updates)
+    footprint = max(filter(None, (ours.footprint, theirs.footprint)), default=None)
+    return HeldPieces(ours.sharding, ours.digests | theirs.digests, updates, footprint)
 
 
 def _differing(ours: dict[str, int], theirs: dict[str, int]) -> str | None:

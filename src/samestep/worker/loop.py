@@ -22,6 +22,7 @@ from samestep.core.messages.shards import Declared
 from samestep.core.messages.workers import Admit, Go, Left, PassFailed
 from samestep.core.order.order import Order
 from samestep.core.reduce.work import Work
+from samestep.core.shards.room import Crew
 from samestep.data.feed import Feed
 from samestep.state.checkpoint_file import carried_in
 from samestep.state.contents import parts
@@ -37,7 +38,6 @@ from samestep.worker.seeding import loop_seed, seed_generators
 from samestep.worker.seen import seen
 from samestep.worker.self_check import SelfCheck
 from samestep.worker.session import Abandoned, Session
-from samestep.worker.sharded.fit import Crew
 from samestep.worker.sharded.sharded import Link, Sharded
 from samestep.worker.start.environment import with_files
 from samestep.worker.step import Step

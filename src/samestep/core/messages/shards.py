@@ -3,7 +3,7 @@
 from enum import IntEnum
 
 from samestep.core.blocks import Block
-from samestep.core.entries import Record, Sharding
+from samestep.core.entries import Footprint, Record, Sharding
 
 
 class Declared(Record, frozen=True, tag=True):
@@ -11,6 +11,7 @@ class Declared(Record, frozen=True, tag=True):
 
     sharding: Sharding | None
     state_bytes: int = 0  # Of all the pieces. It may be left at 0 where memory is ample.
+    footprint: Footprint | None = None  # Likewise.
 
 
 class RoomWanted(Record, frozen=True, tag=True):
@@ -70,8 +71,9 @@ class HeldPieces(Record, frozen=True):
     """What a vote says of sharded state, so that the copies are compared."""
 
     sharding: Sharding
-    digests: dict[int, int]  # Of the pieces on entering the step, by their owner's place.
+    digests: dict[int, int]  # Of the pieces on entering the step, by their copyset.
     updates: bool | None  # Whether the body called `update`. None if no worker here ran it.
+    footprint: Footprint | None = None
 
 
 ToHolder = Build | PieceSum | Update | NewWeights | Room

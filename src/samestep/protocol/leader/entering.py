@@ -20,6 +20,7 @@ from samestep.core.entries import Machine, StateSource, View
 from samestep.core.messages.agents import Heartbeat
 from samestep.protocol.leader.cover import Cover
 from samestep.protocol.leader.recovery import Recovery
+from samestep.protocol.leader.shards import shortfall
 from samestep.protocol.leader.term import Term
 from samestep.protocol.shared_slots import even_counts
 
@@ -27,9 +28,9 @@ _GRAIN = 64
 
 
 def starting(
-    term: Term, cover: Cover, machines: Sequence[Machine], plan: Recovery, least: int
+    term: Term, cover: Cover, machines: Sequence[Machine], plan: Recovery
 ) -> tuple[int, ...]:
-    """The ids of the machines that the next view goes on without, if `least` others are left."""
+    """The ids of the machines that the next view goes on without."""
     history, view = term.history, term.history.view
     is_live = plan.source is StateSource.LIVE and not plan.ahead
     if view is None or not (history.sharding and is_live and cover.is_on(plan.start)):
@@ -45,8 +46,9 @@ def starting(
         return heartbeat.activity.joining and was.get(agent) == will_be[agent]
 
     behind = tuple(agent for agent in plan.needy if not is_ready(term.roster.heartbeats[agent]))
-    least = max(least, term.roster.policy.min_machines or 1)
-    return behind if len(machines) - len(behind) >= least else ()
+    rest = [each for each in machines if each.id not in behind]
+    is_enough = len(rest) >= (term.roster.policy.min_machines or 1)
+    return behind if is_enough and not shortfall(history, rest) else ()
 
 
 def is_due(term: Term, view: View) -> bool:

@@ -129,6 +129,7 @@ class RollCall:
         machines = roster.choose_machines(old, wanted, resize=resize)
         self.is_short = isinstance(machines, str)
         if isinstance(machines, str):
+            self._require_room(wanted)
             return self._wait_for_machines(machines)
         # The machines with checkpoints may be back in a moment, as after a reboot of them all.
         # An empty folder at a holder's old address proves nothing, since its disk may have moved.
@@ -157,7 +158,7 @@ class RollCall:
         donors = [each for each in recovery.donors if each not in leavers]
         lasting = [x for x in donors if x in machines or x.id not in roster.notices]
         recovery = recovery._replace(donors=tuple(lasting or donors))
-        if starting := entering.starting(self._term, self._cover, machines, recovery, 1):
+        if starting := entering.starting(self._term, self._cover, machines, recovery):
             needy = tuple(each for each in recovery.needy if each not in starting)
             recovery, behind = recovery._replace(needy=needy), starting
         return self._view(machines, recovery, leavers, behind)
@@ -229,6 +230,17 @@ class RollCall:
         view = self._history.view
         return view.job_machines if view and self._members else ()
 
+    def _require_room(self, wanted: int) -> None:
+        """A run that has all the machines that it asked for would wait for ever for more."""
+        heard = [each.machine for each in self._roster.heartbeats.values()]
+        if self._answers or len(heard) < wanted:
+            return
+        largest = sorted(heard, key=lambda each: -each.memory)[:wanted]
+        if why := self._roster.shortfall(largest):
+            is_rerun = self._roster.policy.replay_from is not None
+            note = ". `replay` and `fork` use one machine, but a fork at a checkpoint runs nothing"
+            raise MustHalt(Exit.USAGE, why + note * is_rerun)
+
     def _wait_for_machines(self, what: str) -> View | None:
         """A stop does not wait."""
         if self._term.stop_requested and not self._all_answered(set(self._members)):
@@ -262,7 +274,7 @@ class RollCall:
             each.holds == history.cursor and not (each.loop.left or each.loop.owing)
             for each in answers
         )
-        if survivors and can_save and not history.finished:
+        if survivors and can_save and not (history.finished or roster.shortfall(survivors)):
             plan = plan_recovery(history, survivors, roster.heartbeats, roster.policy, patient=True)
             if plan and plan.source is StateSource.LIVE and plan.start == history.cursor > 0:
                 view, reason = self._view(survivors, plan), f"to stop without {what}"

@@ -43,6 +43,7 @@ class Roster:
         self.needs_checkpoint = False  # Whether a start from the initial state has just failed.
         # True with `balance`, where the survivors take over a lost machine's slots.
         self.may_shrink = False
+        self.shortfall: Callable[[Sequence[Machine]], str] = lambda _: ""  # See `shards`.
         self.fixed_slots = False  # If so, the world size cannot change a bit.
         self.last_machines: Sequence[Machine] = ()  # The last view's, even after a halt.
         self._last_asked = 0  # The `--machines` of that view's agents.
@@ -300,7 +301,8 @@ class Roster:
             return f"{goal - len(places)} more of {goal} machines{why}"
         if not members and not self._quiet and seating.may_improve(places):
             return "any further machines, to choose the spares among them"
-        return _aligned(self._trimmed(places, goal, staying))
+        machines = _aligned(self._trimmed(places, goal, staying))
+        return f"more machines, since {why}" if (why := self.shortfall(machines)) else machines
 
     def _trimmed(self, machines: list[Machine], size: int, staying: set[int]) -> list[Machine]:
         """Keeps `size` of the machines: first those that have the state, then a checkpoint."""

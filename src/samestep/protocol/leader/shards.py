@@ -1,13 +1,14 @@
 """The leader's part in sharded state: whether every piece is still there, and where each goes."""
 
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
 from samestep.core.entries import Machine, Sharding, Shards, StateSource, Stock, View
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Heartbeat
+from samestep.core.shards import room
 from samestep.core.shards.placement import holders, place
 from samestep.protocol.halt import MustHalt, other_cut
 from samestep.protocol.history import History
@@ -67,6 +68,21 @@ def should_move(history: History, view: View) -> bool:
     return bool(has_changed) or len(seats) + len(view.behind) < len(view.machines)
 
 
+def shortfall(history: History, machines: Sequence[Machine]) -> str:
+    """Why these machines are too few to hold all the pieces, or an empty string.
+
+    A newcomer that is smaller than the members refuses by itself, and must not hold the job up.
+    """
+    start, view, sharding = history.start, history.view, history.sharding
+    if not (history.footprint and start and view and sharding and machines):
+        return ""
+    memory = min(x.memory for x in [x for x in machines if x in view.machines] or machines)
+    workers = sum(each.workers for each in machines)
+    crew = room.Crew(workers, len(machines), start.settings.slots or workers, start.balance)
+    lack = room.shortfall(history.footprint, sharding.copies, crew, memory) if memory else ""
+    return lack and f"the sharded state does not fit on {len(machines)}: a machine has {lack}"
+
+
 def is_at_risk(history: History, view: View) -> bool:
     """Whether this view has just left pieces with one holder, which only a checkpoint can back."""
     if view.shards is None or view.shards.placement.copies == 1 or len(history.recent_views) < 2:
@@ -100,7 +116,8 @@ def _seats(history: History, view: View) -> dict[int, Machine]:
     seats = possible_holders(view)
     settled = {place: each for place, each in seats.items() if each.id not in view.needy}
     is_entry = history.start.balance and view.source is StateSource.LIVE and not view.ahead
-    return settled if is_entry and len(settled) >= history.sharding.copies else seats
+    is_entry &= len(settled) >= history.sharding.copies
+    return settled if is_entry and not shortfall(history, [*settled.values()]) else seats
 
 
 def _stock(step: int, heartbeats: Mapping[int, Heartbeat]) -> dict[Machine, set[int]]:

@@ -1,6 +1,7 @@
 """What a leader keeps for its whole term, and how it tells the agents what to do."""
 
 from enum import Enum, auto
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -14,6 +15,7 @@ from samestep.protocol.leader.invitations import Invitations
 from samestep.protocol.leader.pace import Pace
 from samestep.protocol.leader.roster import Roster
 from samestep.protocol.leader.routing.choice import RoutingChoice
+from samestep.protocol.leader.shards import shortfall
 from samestep.protocol.ports import LeaderPort
 
 
@@ -30,6 +32,8 @@ class Term:
         view = history.view
         self.port, self.history = port, history
         self.roster = Roster(port.now(), view.policy if view else None)
+        self.roster.shortfall = partial(shortfall, history)
+        self._refusal = ""
         self.directive = Directive(
             number,
             0,
@@ -96,6 +100,9 @@ class Term:
             members, self.wanted_machines, resize=resize, invites=True
         )
         if isinstance(machines, str):
+            if resize and self.wanted_machines < len(members) and machines != self._refusal:
+                self._refusal = machines
+                self.port.warn(f"the job keeps its size. To shrink it would need {machines}")
             return False
         before = self.invitations.open
         self.invitations.invite(machines, self.members, self.port.now())

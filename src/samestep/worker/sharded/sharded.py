@@ -8,12 +8,13 @@ from numpy.typing import NDArray
 from samestep.core.errors import UsageError
 from samestep.core.messages.shards import Declared
 from samestep.core.order.steps import whole_number
+from samestep.core.shards.room import Crew
 from samestep.core.shards.specs import NORM, NORM_CALL, UPDATE_CALL
 from samestep.state.tensors import as_array
 from samestep.worker.body.run import BodyRun
 from samestep.worker.body.stand_in import StandIn
 from samestep.worker.session import Session
-from samestep.worker.sharded.fit import Crew, require_room
+from samestep.worker.sharded.fit import require_room
 from samestep.worker.sharded.gradients import Gradients
 from samestep.worker.sharded.holder import First, Holder, Piece, StepUpdate
 from samestep.worker.sharded.weights import Weights
@@ -114,9 +115,9 @@ class Link:
 
     def begin_loop(self, session: Session, seed: int, crew: Crew) -> None:
         self._session, self.holder = session, Holder(session, self.weights, self._first, seed)
-        state_bytes = require_room(self.weights, self.holder, crew)
+        sizes = require_room(self.weights, self.holder, crew)
         session.serve_piece = self.holder.serve
-        session.queue(Declared(self.weights.specs.sharding, state_bytes))
+        session.queue(Declared(self.weights.specs.sharding, *sizes))
 
     def gradients(self, run: BodyRun) -> Gradients:
         if self._session is None:

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from samestep.core.blocks import Block
-from samestep.core.entries import Placement, View
+from samestep.core.entries import Footprint, Placement, View
 from samestep.core.errors import Exit
 from samestep.core.messages.shards import Declared, PieceDone
 from samestep.core.reduce.combine import Bytes
@@ -34,6 +34,7 @@ class Pieces:
         self.specs: Specs | None = None  # Once a worker has declared its `Sharded`.
         self.is_declared = False  # Also if a worker has said that it has none.
         self._state_bytes = 0
+        self.footprint: Footprint | None = None
         self.placement: Placement | None = None
         self.owners: dict[int, int] = {}  # By each piece that this machine is to hold, a place.
         self.step = 0
@@ -69,6 +70,7 @@ class Pieces:
             return
         if self.specs is None:
             self.specs, self._state_bytes = Specs(sharding), declared.state_bytes
+            self.footprint = declared.footprint
             self._place()
         elif self.specs.sharding != sharding:
             raise MustHalt(Exit.USAGE, "the ranks disagree on the arguments of `Sharded`")

@@ -201,7 +201,7 @@ class ShardedStep:
             copyset = copysets[piece]
             digests[copyset] = digest_of((digests.get(copyset), pieces.held[piece].block))
         updates = self._updated is not None if self._local_workers.voters else None
-        return HeldPieces(pieces.specs.sharding, digests, updates)
+        return HeldPieces(pieces.specs.sharding, digests, updates, pieces.footprint)
 
     def commit(self) -> None:
         """Has the workers update the pieces, and then take the new weights."""
