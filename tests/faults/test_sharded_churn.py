@@ -21,6 +21,10 @@ class Model(Sharded):
         super().__init__(folder, checkpoint_dir=folder / "shared", machine_timeout=3, **options)
         self.script, self.limit_mib = Path(__file__).with_name("sharded_lm.py"), limit_mib
 
+    def spawn(self, name, command):
+        shared = ["--checkpoint-dir", self.folder / "shared"] * (name in self.coordinators)
+        super().spawn(name, [*command, *shared])
+
     def prefix_for(self, name):
         return ["env", f"SAMESTEP_MEMORY_MIB={self.limit_mib}"] if self.limit_mib else []
 
