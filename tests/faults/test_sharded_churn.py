@@ -32,7 +32,7 @@ class Model(Sharded):
 def test_kills_lost_machines_and_resizes_change_no_bit(make, shell):
     unbroken = make(Model, machines=1).start().result()
     job = make(Model, machines=6, limit_mib=LIMIT_MIB)
-    ahead, resized, lost, halved = (job.trap("computing", step, 0) for step in (4, 7, 10, 13))
+    ahead, resized, lost, halved = (job.trap("committed", step, 0) for step in (3, 6, 9, 12))
     victim = job.hold("computing", 1, 2).pid
     starting = job.trap("starting", 0, 2)
     job.kill(victim)

@@ -148,6 +148,15 @@ class Sharding(Record, frozen=True):
     rounds: bool = False  # Whether every partial sum is rounded to its piece's type.
 
 
+class Footprint(Record, frozen=True, order=True):
+    """A sharded job's bytes, less those of frozen weights' pieces. See `core.shards.room`."""
+
+    weights: int  # With the frozen ones.
+    state: int
+    gradient: int
+    partial_sum: int
+
+
 class Placement(Record, frozen=True):
     """Which machines hold each piece. See `core.shards.placement`."""
 
@@ -279,6 +288,7 @@ class Commit(Record, frozen=True, tag=3):
     retired: tuple[str, ...] = ()  # Only version 0.4 filled this, and nothing reads it.
     delivered: int = 0  # As `Delivered.step`.
     sharding: Sharding | None = None  # None: as at the step before.
+    footprint: Footprint | None = None  # None: as at the step before.
 
 
 class Checkpoint(Record, frozen=True, tag=4):

@@ -19,6 +19,7 @@ from samestep.core.entries import (
     Entry,
     Evaluation,
     Finish,
+    Footprint,
     Fork,
     Halt,
     Machine,
@@ -127,6 +128,7 @@ class History:
         self.resize: Resize | None = None
         self.pacing = Pacing()
         self.sharding: Sharding | None = None
+        self.footprint: Footprint | None = None
         self.written: tuple[str, ...] = ()  # See `Commit`.
         self.forks: list[Fork] = []
         self.shared_folders: list[str] = []  # Each that the job has had, with the present one last.
@@ -253,6 +255,7 @@ class History:
                 self.delivered = entry.delivered
                 self.pacing = entry.pacing or self.pacing
                 self.sharding = entry.sharding or self.sharding
+                self.footprint = entry.footprint or self.footprint
                 self._dismiss_all_but(())
                 self.written += entry.written
                 if not (self.resize and self.view) or self.resize.machines == len(

@@ -97,6 +97,8 @@ def close_step(
         commit = replace(commit, delivered=term.delivery.taken)
     if tally.pieces and tally.pieces.sharding != history.sharding:
         commit = replace(commit, sharding=tally.pieces.sharding)
+    if tally.pieces and tally.pieces.footprint != history.footprint:
+        commit = replace(commit, footprint=tally.pieces.footprint)
     if term.pace.known != history.pacing:
         commit = replace(commit, pacing=term.pace.known)
     if directive.action is Action.SKIP:
