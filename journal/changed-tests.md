@@ -110,3 +110,7 @@ See `leaving-with-notice.md`.
 | --- | --- |
 | `lose_a_machine_in_a_step_with_no_update` | Its planted bug needs a step that ends before the pieces have moved. Sums now take more messages, so none of its 30 seeds had one. The story delays the blocks by 0.1 s. The seeds and checks are as before |
 | The simulator's sharded worker | It gives each slot's pieces after that slot, asks for room, and says which it leaves out. It used to give all at the end. The checks of sums, norms and pieces are as before |
+| `test_every_piece_has_its_copies_and_the_load_is_even` | An owner had an even share and one piece at most. It may now have 1.2 shares, and the test also bounds what a machine holds by that. See [the placement](placement.md) |
+| `test_a_change_moves_little_more_than_it_must` | Stricter: 1.1 times the least for one machine, where it was 2.7, and 1.2 for twelve |
+| `test_copysets_are_few_and_the_ledger_has_a_byte_for_each_piece` | The entry now has a table of copysets, so it may have 200 further bytes, where it had 50 |
+| The simulator's count of a piece's copies at each commit | It leaves out the machines that are `behind`, which have no vote |

@@ -27,6 +27,18 @@ a second step. It is now seated after two. A view between two steps costs a roll
 **A loss can cost more than two steps.** The gap is the part of the step that had run, the time-out, and the whole step again, since the other
 machines have freed their gradients. At the very end of a 40 s step, with the default time-out of 10 s, that is 2.3 steps.
 
+## Too few machines for the pieces
+
+Only a new worker checked its memory, so after a halving the survivors fetched twice their share, and Linux killed them.
+
+| Option | Outcome |
+| --- | --- |
+| Each agent checks its new placement, and halts | A pool would need somebody to start it again. A new machine knows no sizes until it has begun to fetch |
+| Heartbeats carry the sizes | A new leader with all new machines has none, and neither has `replay` |
+| **A commit records the sizes, and the roster takes no machines that they do not fit** | Kept. The job waits as for any machine, a notice leads to a save, and `replay` refuses before it starts the program |
+
+A replay on several machines, or with pieces on disk, was not built.
+
 ## The figures
 
 `experiments/entering_gaps.py`: six machines as processes on four cores of a busy host, slots that sleep, 32 MiB of weights, a start of 4 s, and a
