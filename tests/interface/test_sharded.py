@@ -168,3 +168,22 @@ def test_a_finished_job_that_is_run_again_writes_a_lost_piece(shell):
     file.unlink()
     assert RIGHT in run(shell, machines=1).out
     assert (samestep.load_sharded(shared)["w"]["m"] == 12).all()
+
+
+@pytest.mark.slow
+def test_frozen_weights_have_no_state_until_their_first_gradient(shell):
+    before = "weights['late'], weights['never'] = np.ones((2, 20_000), 'f4')"
+    before += "; options['frozen'] = ['late', 'never']"
+    part = "if step.number >= 4: moments.contribute(part, 'late', np.ones(20_000, 'f4'))"
+    run(shell, "--until", 4, code=Exit.STOPPED, before=before, part=part)
+    states = samestep.load_sharded(shell.folder / "run")
+    assert states["w"] and not states["late"] and not states["never"]
+    assert run(shell, machines=3, before=before, part=part).out.count(RIGHT) == 3
+    states = samestep.load_sharded(shell.folder / "run")
+    assert (states["late"]["m"] == 4).all() and not states["never"]
+    assert (samestep.load_state(shell.folder / "run")["weights"]["late"] == 7).all()
+
+
+def test_round_sums_needs_16_bit_weights():
+    with pytest.raises(samestep.UsageError, match="round_sums is for weights of bfloat16"):
+        samestep.Sharded({"w": np.zeros(2, np.float32)}, dict, round_sums=True)
