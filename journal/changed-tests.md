@@ -109,6 +109,7 @@ See `leaving-with-notice.md`.
 | Test | Change |
 | --- | --- |
 | `lose_a_machine_in_a_step_with_no_update` | Its planted bug needs a step that ends before the pieces have moved. Sums now take more messages, so none of its 30 seeds had one. The story delays the blocks by 0.1 s. The seeds and checks are as before |
+| `test_a_pieces_sum_goes_only_to_its_holders_and_zeros_go_nowhere` | A piece's sum was one reduction on the data threads. It is now a subtree to the owner and a total to the holders, and the test checks the same three things of those. The additions are checked in `test_streaming.py` |
 | The simulator's sharded worker | It gives each slot's pieces after that slot, asks for room, and says which it leaves out. It used to give all at the end. The checks of sums, norms and pieces are as before |
 | `test_every_piece_has_its_copies_and_the_load_is_even` | An owner had an even share and one piece at most. It may now have 1.2 shares, and the test also bounds what a machine holds by that. See [the placement](placement.md) |
 | `test_a_change_moves_little_more_than_it_must` | Stricter: 1.1 times the least for one machine, where it was 2.7, and 1.2 for twelve |

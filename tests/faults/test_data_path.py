@@ -14,10 +14,11 @@ import pytest
 from msgspec.structs import replace
 
 from samestep.agent import _data_path, data_path, stripes
-from samestep.core.entries import Machine, Placement, StateSource, View, digest_of
+from samestep.core.entries import Machine, Placement, Sharding, StateSource, View, digest_of
 from samestep.core.messages.peers import Greeting
 from samestep.core.reduce import arithmetic, schedule, teams
 from samestep.core.reduce.spec import Spec
+from samestep.core.shards.specs import Specs
 from samestep.protocol.layout import MachineLayout
 from samestep.protocol.member.plans import Plans
 from samestep.transport import _cipher, cipher
@@ -30,6 +31,7 @@ from .records import SENT, flipped, forged
 SECRET = b"secret"
 MACHINES = 6
 EARLY_BYTES = 2 << 20
+PLACEMENT = Placement(2, (0, 1, 2), (0,), ((0, 1),))
 
 
 class Agent:
@@ -77,12 +79,11 @@ class Job:
 
     def start(self, place, spec, leaves, spent=None):
         layout = MachineLayout(self.view, place, self.slots)
-        own = {
-            (leaf, leaf + 1): leaves[leaf].view(np.uint8)
-            for run in spec.leaves_of(layout.own_slots)
-            for leaf in range(*run)
-        }
-        plans = Plans(layout, lambda: Placement(2, (0, 1, 2), (0,)))
+        own = leaves  # For a piece, the caller gives this machine's own.
+        if spec.piece is None:
+            held = (leaf for run in spec.leaves_of(layout.own_slots) for leaf in range(*run))
+            own = {(leaf, leaf + 1): leaves[leaf].view(np.uint8) for leaf in held}
+        plans = Plans(layout, lambda: PLACEMENT)
         plans.follow(self.routing)
         results, plan = self.results, plans.plan(spec)
 
@@ -551,13 +552,21 @@ def test_compression_shrinks_gradients(job, dtype, most):
 
 
 def test_a_pieces_sum_goes_only_to_its_holders_and_zeros_go_nowhere(job):
-    leaves = [np.full(1 << 20, value, np.float32) for value in (1, -0.0, 0)]
+    specs, zeros = Specs(Sharding(1, (1 << 20,), b"\1", 2)), np.zeros(1 << 20, np.float32)
     job.enter(3, 3)
-    for place in range(3):
-        job.start(place, replace(spec_of("sum", leaves), piece=0), leaves)
-    check(job, 2, expected("sum", leaves))
-    assert job.results.keys() == {0, 1} and not job.running[2].result.size
-    assert bytes_sent(job, 2) < leaves[2].nbytes / 100
+    for place, leaves in (0, {}), (2, {(0, 1): zeros.view(np.uint8)}):
+        job.start(place, specs.subtree(0, (2, 3), zeros.nbytes), leaves)
+    check(job, 1, zeros)
+    assert job.results.keys() == {0} and not job.running[1].result.size
+    total = np.full(1 << 20, -0.0, np.float32)
+    job.results.clear()
+    for place, leaves in (0, {(0, 1): total.view(np.uint8)}), (1, {}):
+        job.start(place, specs.total(0), leaves)
+    check(job, 2, total)
+    assert job.results.keys() == {0, 1}
+    plan = Plans(MachineLayout(job.view, 0, 3), lambda: PLACEMENT).plan(specs.total(0))
+    assert plan.machines == [*job.view.machines[:2]]
+    assert bytes_sent(job, 2) < zeros.nbytes / 100
 
 
 def test_noise_is_sent_as_it_is(job):
