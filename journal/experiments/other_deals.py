@@ -1,4 +1,4 @@
-"""Deals that lost to `core.shards.turns`. Put one in its place to time it with benchmarks/large.py."""
+"""Deals that lost to `core.shards.turns`. Put one in its place, and run benchmarks/large.py."""
 
 from itertools import accumulate, pairwise
 
