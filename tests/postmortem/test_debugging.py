@@ -98,7 +98,7 @@ def test_a_fork_is_not_rebuilt_with_a_changed_program(shell, train, digest):
     train("run")
     shutil.copy(shell.folder / "job.py", shell.folder / "old.py")
     edit(shell, "RATE = 0.1", "RATE = 0.2")
-    refused = shell.run("fork", "run", "--at", 1, "--dir", "fork", code=4)
+    refused = shell.run("fork", "run", "--at", 1, "--dir", "fork", "job.py", code=4)
     assert (
         "step 1: the state's key 'weights'" in refused.err
         and "job.py has been edited" in refused.err
@@ -123,7 +123,8 @@ def test_replay_reruns_the_step_and_changes_nothing(shell, train, step, args, ex
     replay = shell.run("replay", "--dir", "run", "--step", step)
     assert ran(replay) == list(expected) and "exported" not in replay.out
     edit(shell, "SCALE = 1.0", "SCALE = 1.5")
-    assert "for key 'grad'" in shell.run("replay", "--dir", "run", "--step", step, code=4).err
+    edited = shell.run("replay", "--dir", "run", "--step", step, "job.py", *args, code=4)
+    assert "for key 'grad'" in edited.err
     assert contents(shell.folder / "run") == before
 
 

@@ -50,11 +50,12 @@ def test_fork_and_replay_compare_the_next_state_that_the_ledger_has(shell, at, m
     run(shell)
     fork, replay = ("fork", "run", "--at", at, "--dir", "fork"), ("replay", "--dir", "run")
     program(shell, decay=f"(0.9 if n < {at - 1} else 0.5)", more=more)
-    assert "'average' is not what it was" in shell.run(*fork, code=4).err
-    assert "'average' is not what it was" in shell.run(*replay, "--step", at - 1, code=4).err
+    assert "'average' is not what it was" in shell.run(*fork, "train.py", code=4).err
+    replay = *replay, "--step", at - 1, "train.py"
+    assert "'average' is not what it was" in shell.run(*replay, code=4).err
     program(shell, more=f"print('only more logging')\n{more}")
-    assert "unchecked" not in shell.run(*replay, "--step", at - 1).out
-    shell.run(*fork)
+    assert "unchecked" not in shell.run(*replay).out
+    shell.run(*fork, "train.py")
     assert average(shell, "fork", at) == true_average(at)
 
 
@@ -70,7 +71,7 @@ def test_past_the_last_recorded_state_only_the_jobs_own_program_is_trusted(shell
     program(shell, decay="(0.9 if n < 5 else 0.5)", more=hold)
     for at in 10, 21:
         fork = "fork", "run", "--at", at, "--dir", f"fork-{at}"
-        assert "nothing can show" in shell.run(*fork, code=2).err
+        assert "nothing can show" in shell.run(*fork, "train.py", code=2).err
         shell.run(*fork, "--", "old.py")
         assert average(shell, f"fork-{at}", at) == true_average(at)
     assert "unchecked" in shell.run("replay", "--dir", "run", "--step", 9).out

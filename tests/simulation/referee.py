@@ -240,7 +240,12 @@ class Referee:
             require(not again, f"{worker.address} ran step {step} twice under --recover origin")
             self._began[worker] = step
         if step and task.action is Action.RUN:
-            require(task.slots == self._commits[step - 1].next_slots, f"step {step} changed slots")
+            slots = self._planned_slots(step) or self._commits[step - 1].next_slots
+            require(task.slots == slots, f"step {step} changed slots")
+
+    def _planned_slots(self, step):
+        slots = self._job.slots
+        return max(x for x in slots if x[0] <= step)[1] if isinstance(slots, tuple) else slots
 
     def discarded(self, file):
         known = self.history.checkpoints.get(file[0])
@@ -336,7 +341,7 @@ class Referee:
         require(not view.stands_for, "a view that was only to stop committed a step")
         require(step == len(self._commits), f"step {step} was committed out of turn")
         require(commit.slots == self.history.slots, f"step {step} was committed with other slots")
-        require(self._job.slots in (None, commit.slots), "the job's fixed slots were ignored")
+        require(self._planned_slots(step) in (None, commit.slots), "the job's slots were ignored")
         ends = accumulate(machine.workers for machine in view.machines)
         states = [
             self._done.get((machine.id, step, rank, view.world_size))

@@ -19,7 +19,7 @@ from samestep.agent.block_reads import BlockRead, BlockReads
 from samestep.agent.read_back import find_folder
 from samestep.agent.shelf import Shelf
 from samestep.core.blocks import Block
-from samestep.core.entries import Policy, Run
+from samestep.core.entries import Policy, Run, SourceFile, Start
 from samestep.core.errors import DataError
 from samestep.core.listing import LOOSE, Listing
 from samestep.core.messages.agents import ExitOrder
@@ -30,6 +30,7 @@ from samestep.state.checkpoint_file import cut, is_saved_as
 from samestep.storage.checkpoint_writer import ShareWriter
 from samestep.storage.checkpoints import FOLDER, Checkpoints
 from samestep.storage.claims import FolderClaim, claim_shared
+from samestep.storage.programs import Programs, edition_of
 from samestep.system.atomic import write_durably
 from samestep.system.effort import bytes_moved
 from samestep.system.event_loop import SerialThread
@@ -75,6 +76,7 @@ class BackgroundDisk:
         self._writer, self._saving_bytes = ShareWriter(), 0
         self._reads: dict[tuple[int, int], BlockReads] = {}
         self._loose: set[int] = set()
+        self._programs: set[int] = set()  # The editions that it has kept, or is about to.
         self._before_save: set[tuple[int, int]] = set()
         self._sweeps = False  # Whether it has been a writer of blocks. A few such are enough.
         self.copying = 0  # The size of the earlier checkpoint that is on its way to be shared.
@@ -136,6 +138,19 @@ class BackgroundDisk:
 
         if not self.admitted or spare != self.spare:
             self.job, self.spare, self.admitted = job, spare, True
+            self._do(work, lambda _: None)
+
+    def keep_program(self, start: Start, files: Sequence[SourceFile]) -> None:
+        def work() -> None:
+            try:
+                self._make_claims()
+                Programs(self._shelf.checkpoints.folders).keep(start, files)
+            except DataError as error:
+                self._programs.discard(edition)
+                log.warning("the program's files were not kept for a later replay: %s", error)
+
+        if (edition := edition_of(start)) not in self._programs:
+            self._programs.add(edition)
             self._do(work, lambda _: None)
 
     def share(self) -> None:
@@ -318,6 +333,7 @@ class BackgroundDisk:
                     store = self._shelf.checkpoints
                     for problem in store.fetch([(step, digest)], known, job=self.job).values():
                         raise problem
+                    Programs(known.folders).gather()
             self._has_shared = True
         except DataError as error:
             log.warning("an earlier checkpoint is not yet in the shared folder: %s", error)

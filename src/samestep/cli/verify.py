@@ -42,6 +42,8 @@ def _text(findings: Verification) -> str:
     for fork in findings.forks:
         skips = f", to skip steps {spell_runs(fork.skips)}" if fork.skips else ""
         lines.append(f"{'fork':12} of {fork.parent} at step {fork.step}{skips}")
+    lines += (f"{'edit':12} at step {x.step}: {'; '.join(x.changes)}" for x in findings.edits)
+    lines += (f"{'repeats':12} {remark}" for remark in findings.repeats)
     if findings.skipped_steps:
         steps = spell_runs(findings.skipped_steps)
         lines.append(f"{'skipped':12} steps {steps} are empty: no rank consumed their records")

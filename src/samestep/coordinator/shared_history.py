@@ -28,6 +28,7 @@ from samestep.protocol.history import History
 from samestep.storage import adoption, pool_sets, tokens
 from samestep.storage.checkpoints import Checkpoints
 from samestep.storage.claims import FolderClaim, claim_shared, require_unclaimed
+from samestep.storage.programs import Programs
 from samestep.storage.tenancy import RENEW_S, Tenancy
 from samestep.storage.traffic import Unreadable
 from samestep.system.event_loop import on_a_thread
@@ -315,6 +316,8 @@ class SharedHistory:
                 if (wanted := lacking()) and (found := wanted & _files_in(former)):
                     log.warning("copying the job's checkpoints from %s to %s", former, folder)
                     claim_shared(folder, job)
+                    with suppress(DataError):  # Only a replay of edited steps would miss them.
+                        Programs([folder, locate(former)]).gather()
                     problems = here.fetch(found, Checkpoints([locate(former)]), job=job)
                     for file, problem in problems.items():
                         log.warning("a checkpoint was not copied: %s", problem)

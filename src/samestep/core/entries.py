@@ -26,7 +26,7 @@ class Settings(Record, frozen=True):
     manifest: str  # The manifest's fingerprint.
     seed: int
     global_batch: tuple[tuple[int, int], ...]
-    slots: int | None
+    slots: int | tuple[tuple[int, int], ...] | None  # Read it with `order.steps.slots_at`.
     order_version: int
     stateless: bool
 
@@ -75,6 +75,14 @@ class Start(Record, frozen=True, tag=1):
         numbers = tuple(range(len(self.sources)))
         first = DataPhase(0, self.settings.manifest, self.manifest_path, self.sources, numbers)
         return first, *self.later_phases
+
+
+class SourceFile(Record, frozen=True):
+    """One of the files of `Start.code`. The ledger has only its digest."""
+
+    module: str
+    path: str
+    source: bytes
 
 
 class Recover(StrEnum):

@@ -41,7 +41,8 @@ class AgentOptions:
     verbose: bool = False
 
     def __post_init__(self) -> None:
-        if self.caller is None and not Path(self.command[0]).is_file():
+        # A rerun may be of a script that only the job's own copy is left of.
+        if self.caller is None and self.replay_from is None and not Path(self.command[0]).is_file():
             raise UsageError(f"there is no script {self.command[0]}: name a Python file")
         for name in "deadline", "machine_timeout":
             if not 0 < getattr(self, name) < math.inf:

@@ -30,7 +30,7 @@ class Processes:
         self._children: dict[int, Callable[[int], None]] = {}
         # All children share one record of the program's source files as they were first read. So a
         # restarted agent runs the same program, even if the files have since been edited.
-        self._source_log = sources.new_log()
+        self._source_log = sources.inherited_log()
         self.on_notice: Callable[[int], None] = lambda pid: None
         self.agent_ids: dict[int, int] = {}  # By pid, as each agent has told its own.
         self._notices = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)

@@ -9,6 +9,7 @@ from samestep.core import entries
 from samestep.core.entries import Commit, DataPhase, Entry, Start, StateCheck, View
 from samestep.core.errors import DataError, UsageError
 from samestep.core.order.order import ORDER_VERSION, Order
+from samestep.core.order.steps import slots_at
 from samestep.core.os_text import as_given
 from samestep.data.manifest import Manifest, Source
 from samestep.data.phases import Phases
@@ -90,8 +91,20 @@ class LedgerReader:
         """The latest `Start` or `View` entry before this step's commit."""
         return next(x for at, x in reversed(self._turns) if at <= step and isinstance(x, kind))
 
+    def programs(self) -> list[tuple[int, Start, View]]:
+        """Each program that has committed a step: its first, and the view that recorded it."""
+        found, view = {}, None
+        for step, entry in self._turns:
+            if isinstance(entry, View):
+                view = entry
+            elif isinstance(entry, Start) and view and step < self.history.cursor:
+                found[step] = step, entry, view
+        return list(found.values())
+
     def slots(self, step: int) -> int:
-        return self.commit(step).slots if step < self.history.cursor else self.history.slots
+        if step < self.history.cursor:
+            return self.commit(step).slots
+        return slots_at(self.start.settings.slots, step) or self.history.slots
 
     def keys(self, step: int) -> tuple[str, ...]:
         return self.history.commits.keys_at(step, self.entries.__getitem__)

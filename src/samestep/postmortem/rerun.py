@@ -10,9 +10,10 @@ import os
 import re
 import sys
 import time
-from collections.abc import Collection, Iterable, Iterator
-from contextlib import chdir, contextmanager
+from collections.abc import Callable, Collection, Iterable, Iterator
+from contextlib import ExitStack, chdir, contextmanager
 from datetime import timedelta
+from functools import partial
 from itertools import chain
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -38,6 +39,7 @@ from samestep.core.os_text import as_given
 from samestep.launcher.local import run_job
 from samestep.launcher.options import AgentOptions
 from samestep.launcher.supervisor import RunResult
+from samestep.postmortem.editions import given_to_workers, kept_program, takeover_step
 from samestep.postmortem.ledger_reader import LedgerReader
 from samestep.protocol.data_plan import plan_of
 from samestep.protocol.history import edited_inputs
@@ -109,10 +111,24 @@ def rerun_to(
     If that fails, it says why and exits as `samestep run` would. But the steps from `stop` on only
     serve as a check. If the job's own program cannot repeat one of those, it does without them.
     It starts from the newest checkpoint that allows this, or the newest up to step `first`.
+    With no `script`, each step is run by the program that the job had then.
     """
+    since = None if script else takeover_step(files, ledger, stop - 1)
+    with ExitStack() as stack:
+        earlier = None
+        if since is not None:
+            earlier = stack.enter_context(rerun_to(since, files, ledger, None, workers)).files
+        run = partial(_run, files, ledger, script, workers, first, earlier)
+        yield stack.enter_context(_checked_rerun(run, ledger, stop))
+
+
+@contextmanager
+def _checked_rerun(
+    run: Callable[[Path, int, int], RunResult], ledger: LedgerReader, stop: int
+) -> Iterator[Rerun]:
     for end in _checked_at(ledger, stop), stop:
         with TemporaryDirectory(prefix="samestep-") as name:
-            result = _run(Path(name), files, ledger, script, workers, first, stop=stop, end=end)
+            result = run(Path(name), stop, end)
             done = RunFiles(Path(name))
             was, now = ledger.in_force(Start, max(stop - 1, 0)), done.history().last_recorded
             same = now is not None and _is_same_program(was, now, ledger.history.written)
@@ -142,21 +158,28 @@ def _is_same_program(was: Start, now: Start, written: Collection[str]) -> bool:
 
 
 def _run(
-    scratch: Path,
     files: RunFiles,
     ledger: LedgerReader,
     script: list[str] | None,
     workers: int | None,
     first: int | None,
-    *,
+    earlier: RunFiles | None,
+    scratch: Path,
     stop: int,
     end: int,
 ) -> RunResult:
-    """Runs a job in `scratch` that saves the state of `stop`, and goes on as far as `end`."""
+    """Runs a job in `scratch` that saves the state of `stop`, and goes on as far as `end`.
+
+    `earlier` is a rerun whose last checkpoint it may begin from.
+    """
     step = max(stop - 1, 0)
     start, view = ledger.in_force(Start, step), ledger.in_force(View, step)
     command, directory = list(map(as_given, start.command)), as_given(start.directory)
-    if not script and not Path(directory, command[0]).is_file():
+    if script and not Path(script[0]).is_file():
+        raise UsageError(f"there is no script {script[0]}: name a Python file")
+    program = None if script else kept_program(files, start)
+    has_script = Path(directory).is_dir() if program else Path(directory, command[0]).is_file()
+    if not (script or has_script):
         raise UsageError(
             f"the job ran {command[0]} in {directory}, where it no longer is: "
             "name the script and its arguments at the end of this command"
@@ -170,10 +193,14 @@ def _run(
     added += (each for each in later if isinstance(each, Break) and stop < each.step == end)
     threads = start.environment.get("threads", "")
     store = files.checkpoints()
+    if earlier:
+        store = Checkpoints([*earlier.checkpoints().folders, *store.folders])
+        rebuilt = earlier.history().checkpoints
+        added.append(rebuilt[max(at for at, _ in earlier.checkpoints().paths())])
     # The job's shared folder is not the rerun's former one, whose checkpoints would all follow it.
     own = (replace(x, shared="") if isinstance(x, View) else x for x in shared_entries(kept))
     write_history(scratch, own, added, "cut for a rerun")
-    with chdir("." if script else directory):
+    with chdir("." if script else directory), given_to_workers(program or []):
         options = AgentOptions(
             script or command,
             workers=workers or min(view.world_size, _cores(), _DEFAULT_WORKERS),

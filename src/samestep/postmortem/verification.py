@@ -10,8 +10,10 @@ from samestep.client import Target
 from samestep.core.entries import Fork
 from samestep.core.errors import DataError, UsageError
 from samestep.core.reduce.spec import runs
+from samestep.data.overlap import overlaps
 from samestep.postmortem.audit import check_chain, check_checkpoints, check_coverage
 from samestep.postmortem.copies import Copies
+from samestep.postmortem.editions import edits_of
 from samestep.postmortem.ledger_reader import LedgerReader
 from samestep.protocol.history import History
 from samestep.storage.checkpoints import Checkpoints
@@ -31,6 +33,11 @@ class ForkSummary(msgspec.Struct):
     skips: tuple[tuple[int, int], ...]
 
 
+class EditSummary(msgspec.Struct):
+    step: int  # The first that the changed program committed.
+    changes: list[str]
+
+
 class Verification(msgspec.Struct):
     """What `samestep verify --json` prints."""
 
@@ -41,6 +48,8 @@ class Verification(msgspec.Struct):
     forks: list[ForkSummary]
     # The skipped steps among those committed so far, as half-open ranges.
     skipped_steps: tuple[tuple[int, int], ...]
+    edits: list[EditSummary]
+    repeats: list[str]  # Each source that holds records of an earlier phase's, under new ids.
 
 
 def verify_job(
@@ -75,13 +84,20 @@ def verify_job(
         newest = _read_copies(target, shared, timeout_s).longest()
         return LedgerReader.decode(newest).history
 
+    repeats: list[str] = []
+
+    def coverage() -> str:
+        manifest = ledger.manifest(manifests)
+        repeats.extend(overlaps(manifest))
+        return check_coverage(ledger, ledger.order(manifest))
+
     checks = {
         "copies": _outcome(copies.check_agreement),
         "chain": _outcome(lambda: check_chain(ledger)),
         "checkpoints": _outcome(checkpoints),
     }
     checks["coverage"] = (
-        _outcome(lambda: check_coverage(ledger, ledger.order(ledger.manifest(manifests))))
+        _outcome(coverage)
         if checks["chain"].result == "ok"
         else Check("unchecked", "it rests on the chain")
     )
@@ -92,6 +108,8 @@ def verify_job(
         checks=checks,
         forks=[ForkSummary(fork.parent, fork.step, fork.skips) for fork in history.forks],
         skipped_steps=_skipped(history.forks, history.cursor),
+        edits=[EditSummary(each.step, each.changes) for each in edits_of(ledger)],
+        repeats=repeats,
     )
 
 

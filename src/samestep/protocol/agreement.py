@@ -144,9 +144,11 @@ def require_unaltered(
 def changes(history: History) -> list[str]:
     """How the newest program differs from the one before, in words for the user."""
     was, now = history.previous_start, history.start
-    if was is None or now is None:
-        return []
-    inputs = edited_inputs(was, now)
+    return changes_between(was, now) if was and now else []
+
+
+def changes_between(was: Start, now: Start, written: Collection[str] = ()) -> list[str]:
+    inputs = edited_inputs(was, now, written)
     found = [f"{name} has been edited" for name in (edited_files(was, now) + inputs)[:_MAX_NAMED]]
     if was.command != now.command:
         found.append(
@@ -154,5 +156,5 @@ def changes(history: History) -> list[str]:
             f"and are now `{shlex.join(now.command)}`"
         )
     if plan_of(was) != plan_of(now):
-        found.append("the phases or the batch sizes of the steps to come have changed")
+        found.append("the phases, batch sizes or slots of the steps to come have changed")
     return found

@@ -1,29 +1,36 @@
-"""A job's data plan: its phases and its batch sizes. Only the part after the cursor may change."""
+"""A job's data plan: phases, batch sizes and slots. Only the part after the cursor may change."""
 
 import math
 
 from samestep.core.entries import DataPhase, Start
 from samestep.core.order.order import lanes_span_epochs
-from samestep.core.order.steps import BatchRun, BatchSchedule, batches_within
+from samestep.core.order.steps import BatchRun, BatchSchedule, Stages, batches_within, stages_of
 
-PLAN_SETTINGS = "manifest", "global_batch"
-Plan = tuple[tuple[tuple[int, str], ...], tuple[tuple[int, int], ...]]
+PLAN_SETTINGS = "manifest", "global_batch", "slots"
+Plan = tuple[tuple[tuple[int, str], ...], Stages, Stages]
 
 
 def plan_of(start: Start) -> Plan:
-    """Each phase's first step and fingerprint, and each batch size's first step and value."""
+    """The first step and the value of each phase's fingerprint, batch size and number of slots."""
     phases = tuple((phase.step, phase.manifest) for phase in start.phases)
-    return phases, start.settings.global_batch
+    return phases, start.settings.global_batch, stages_of(start.settings.slots)
 
 
 def moves_the_past(was: Start, now: Start, cursor: int, order_version: int) -> str:
     """Why the steps before `cursor` would hold other records under `now`, if they would."""
+    if bool(was.settings.slots) != bool(now.settings.slots):
+        return refusal("slots", was.settings.slots, now.settings.slots)
     if plan_of(was) == plan_of(now) or not cursor:
         return ""
-    only_later = f"It can change only from step {cursor} on."
     for name, old, new in zip(PLAN_SETTINGS, plan_of(was), plan_of(now), strict=True):
-        if [each for each in old if each[0] < cursor] != [each for each in new if each[0] < cursor]:
-            return f"{refusal(name, _spelled(old), _spelled(new))} {only_later}"
+        past = [each for each in old if each[0] < cursor]
+        if past != [each for each in new if each[0] < cursor]:
+            later = f"{name}={[*past, (cursor, new[-1][1])]}"
+            example = "by a further phase" if name == "manifest" else f"as in {later}"
+            return (
+                f"{refusal(name, _spelled(old), _spelled(new))} "
+                f"It can change only from step {cursor} on, {example}."
+            )
     phase = [phase for phase in now.phases if phase.step < cursor][-1]
     spanned = lanes_span_epochs(order_version, phase.step, len(phase.sources))
     if spanned and _lanes_plan(was, phase, cursor) != _lanes_plan(now, phase, cursor):

@@ -39,6 +39,7 @@ from samestep.core.entries import (
 from samestep.core.errors import DISMISSAL, Exit
 from samestep.core.messages.agents import ExitOrder, Reading
 from samestep.core.order.order import ORDER_VERSION
+from samestep.core.order.steps import slots_at
 from samestep.core.os_text import as_given
 from samestep.core.past import FirstFile, Past
 from samestep.protocol.commit_index import CommitIndex
@@ -317,8 +318,7 @@ class History:
                 self.first_start = self.first_start or entry
                 self.origin_start = self.origin_start if self.begun else entry
                 self.finished &= self.limit == self.cursor
-                if not self.slots and self.view is not None:
-                    self.slots = entry.settings.slots or self.view.world_size
+                self._plan_slots(entry)
             case Checkpoint():
                 self.checkpoints[entry.step] = entry
                 self.retention.add(index, entry)
@@ -392,6 +392,12 @@ class History:
         """The names that the checkpoint of this step holds now."""
         return tuple(sorted(name for name, at in self.named.items() if at == step))
 
+    def _plan_slots(self, start: Start) -> None:
+        """A resume may change the slots from the next step on, and so may its refusal."""
+        if self.view is not None:
+            planned = slots_at(start.settings.slots, self.cursor)
+            self.slots = planned or self.slots or self.view.world_size
+
     def _dismiss_all_but(self, needed: Collection[Machine]) -> None:
         """A machine that is to leave stays until the new holders of its pieces have them."""
         self.leaving = tuple(sorted(self._dismissed.difference(each.id for each in needed)))
@@ -434,8 +440,9 @@ class History:
     def _note_failure(self, code: Exit) -> None:
         """A run that failed before it took the job any further leaves the job as it found it."""
         changed = self._proven is not None and not self._is_proven(self.start)
-        if changed:
+        if self._proven and changed:
             self.start, self.edited = self._proven, False
+            self._plan_slots(self._proven)
             self._change_refuted |= code is Exit.NOT_REPRODUCIBLE
         else:
             self.refuted |= code is Exit.NOT_REPRODUCIBLE

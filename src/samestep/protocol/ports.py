@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import NamedTuple, Protocol, TypeVar
 
 from samestep.core.blocks import Block
-from samestep.core.entries import Entry, Machine, Run, View
+from samestep.core.entries import Entry, Machine, Run, SourceFile, Start, View
 from samestep.core.listing import ALL, Listing
 from samestep.core.messages.agents import Directive, ExitOrder, FromLeader, ToLeader
 from samestep.core.messages.peers import FromPeer
@@ -161,6 +161,9 @@ class Disk(Protocol):
 
     def claim(self, job: int, *, spare: bool) -> None:
         """Makes a free folder this job's. It is called on hearing of a view."""
+
+    def keep_program(self, start: Start, files: Sequence[SourceFile]) -> None:
+        """Stores an edition of the program that the job has accepted. No step waits for it."""
 
     def read_back(
         self, run: Run, then: Callable[[ExitOrder | None], None], silent: Callable[[], None]

@@ -10,6 +10,7 @@ import json
 import os
 import time
 from contextlib import suppress
+from hashlib import blake2b
 from pathlib import Path
 from typing import Any
 
@@ -28,6 +29,10 @@ def new_log() -> int:
 def inherited_log() -> int:
     """The log that the parent process named in `VARIABLE`, or else a new one."""
     return int(os.environ.pop(VARIABLE, None) or new_log())
+
+
+def digest_of_source(content: bytes) -> int:
+    return int.from_bytes(blake2b(content, digest_size=8).digest())
 
 
 def _append(log: int, kind: str, module: str, path: str, value: object) -> None:

@@ -1,6 +1,7 @@
 """`join`, and the job as the program sees it."""
 
 import os
+import sys
 from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import contextmanager
 from functools import partial
@@ -10,10 +11,11 @@ from samestep.core.entries import DataPhase, Settings, Start, digest_of
 from samestep.core.errors import UsageError
 from samestep.core.messages.workers import Admit, Joined, Unhurried
 from samestep.core.order.order import ORDER_VERSION, Order
-from samestep.core.order.steps import GlobalBatch, whole_number
+from samestep.core.order.steps import GlobalBatch, stages_of, whole_number
 from samestep.core.os_text import storable
 from samestep.data.feed import Feed
 from samestep.data.manifest import Manifest
+from samestep.data.overlap import overlaps
 from samestep.data.phases import PhaseList, Phases, as_manifest, as_phases
 from samestep.device import cuda
 from samestep.state.setup import plain_values, setup_digests
@@ -46,7 +48,7 @@ def join(
     state: dict[Any, Any] | None,
     epochs: int | None = None,
     steps: int | None = None,
-    slots: int | None = None,
+    slots: GlobalBatch | None = None,
     balance: bool = False,
 ) -> "Job":
     """Joins the job, and returns with its first `state`. The loop first restores that in place.
@@ -54,7 +56,8 @@ def join(
     `manifest` may be a list of `(first_step, manifest)`, to change the data as training goes on.
     The job ends after `epochs` or `steps`, whichever comes first, or after one epoch. With `slots`
     fixed, the result is the same at every world size, and with `balance` workers that are free
-    also stand in for those that are slow.
+    also stand in for those that are slow. `global_batch` and `slots` may each be a list of
+    `(first_step, size)`.
     """
     if balance and slots is None:
         raise UsageError("balance needs slots: a few for each worker, so that some can move")
@@ -63,7 +66,8 @@ def join(
     if later and epochs is not None:
         raise UsageError("each phase begins an epoch, so end a job with phases by `steps`")
     order = Order(corpus, seed=seed, global_batch=global_batch, slots=slots)
-    if (order.slots or 0) > MAX_SLOTS or not -(2**63) <= order.seed < 2**64:
+    most_slots = max((count for _, count in stages_of(order.slots)), default=0)
+    if most_slots > MAX_SLOTS or not -(2**63) <= order.seed < 2**64:
         raise UsageError(f"slots must be at most {MAX_SLOTS}, and seed must fit in 64 bits")
     limits = [] if steps is None else [whole_number("steps", steps, 0)]
     if epochs is not None or steps is None:
@@ -112,9 +116,11 @@ class Job:
             raise UsageError("a program may call `samestep.join` only once")
         self._session, self._limit, self._forms = link, start.limit, state.forms
         link.state = state
-        link.queue(Joined(start))
+        link.queue(Joined(start, own_files().edition()))
         admit, snapshot = link.receive()
         assert isinstance(admit, Admit)
+        for remark in overlaps(corpus) if admit.rank == 0 else ():
+            print(f"samestep: {remark}", file=sys.stderr)
         settings, reading = start.settings, admit.reading
         self._order = order = Order(
             corpus,

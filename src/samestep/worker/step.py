@@ -104,7 +104,7 @@ class Part:
     """One slot's share of a step."""
 
     def __init__(self, parts: Parts, run: BodyRun, feed: Feed, slot: int) -> None:
-        self.slot = slot
+        self.step, self.slot = run.assignment.step, slot
         self._parts, self._run, self._feed = parts, run, feed
         self._place = run.assignment.step, slot, run.assignment.slots
         self._stream = parts.streams.begin(slot)

@@ -5,7 +5,7 @@ abandoned run of the body sent can be ignored.
 """
 
 from samestep.core.blocks import Block
-from samestep.core.entries import Record, Start
+from samestep.core.entries import Record, SourceFile, Start
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Action, ExitOrder, Findings, Reading
 from samestep.core.messages.evaluation import Answer, Evaluated, Grant, Wanted
@@ -117,6 +117,7 @@ class Admit(Record, frozen=True, tag=True):
 
 class Joined(Record, frozen=True, tag=True):
     start: Start
+    edition: tuple[SourceFile, ...] = ()  # The files of `start.code`, for its agent to keep.
 
 
 class Began(Record, frozen=True, tag=True):

@@ -33,6 +33,8 @@ from samestep.core.order.steps import (
     batches_within,
     cut_holding,
     normalise,
+    normalise_slots,
+    slots_at,
     whole_number,
 )
 from samestep.core.order.unread import Unread
@@ -77,7 +79,7 @@ class Order:
         *,
         seed: int,
         global_batch: GlobalBatch,
-        slots: int | None = None,
+        slots: GlobalBatch | None = None,
         version: int = ORDER_VERSION,
     ) -> None:
         if not hasattr(manifest, "sources"):
@@ -87,7 +89,7 @@ class Order:
             raise UsageError(f"the order has versions 1 to {ORDER_VERSION}, not {version}")
         self.seed = whole_number("seed", seed)
         self.batches = normalise(global_batch)
-        self.slots = None if slots is None else whole_number("slots", slots, 1)
+        self.slots = normalise_slots(slots)
         sources = manifest.sources
         self._sizes = [sum(source.counts) for source in sources]
         if not self._sizes or not all(self._sizes):
@@ -107,7 +109,7 @@ class Order:
     def ids(self, step: int, rank: int, world_size: int) -> Ids:
         """The ids that `rank` reads at `step`: those of its slots, one after another."""
         rank, world_size = _index("rank", rank, "world_size", world_size)
-        slots = self.slots or world_size
+        slots = slots_at(self.slots, whole_number("step", step, 0)) or world_size
         ids: Ids = self.ahead(step, 1, cut(slots, world_size, rank), slots)[0]
         return ids
 

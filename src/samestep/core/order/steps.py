@@ -16,6 +16,9 @@ from samestep.core.order.shuffle import Ids
 
 GlobalBatch = int | Sequence[Sequence[int]]
 """Records in a step, or `[(first_step, size), ...]` for a batch that changes."""
+Stages = tuple[tuple[int, int], ...]
+Slots = int | Stages | None
+"""A job's `slots`, as the ledger has them. They are stages only if they change."""
 
 
 def whole_number(name: str, value: object, least: int | None = None) -> int:
@@ -26,25 +29,41 @@ def whole_number(name: str, value: object, least: int | None = None) -> int:
     return int(value)
 
 
-def normalise(global_batch: GlobalBatch) -> tuple[tuple[int, int], ...]:
-    """The one spelling of a batch, so that equal batches compare equal on a resume."""
-    if not isinstance(global_batch, list | tuple):
-        return ((0, whole_number("global_batch", global_batch, 1)),)
+def normalise(given: GlobalBatch, name: str = "global_batch") -> Stages:
+    """The one spelling of a size that may change, so that equal ones compare equal on a resume."""
+    if not isinstance(given, list | tuple):
+        return ((0, whole_number(name, given, 1)),)
     stages: list[tuple[int, int]] = []
     previous = -1
-    for pair in global_batch:
+    for pair in given:
         if not isinstance(pair, list | tuple) or len(pair) != 2:
-            raise UsageError(f"global_batch must list (first_step, size) pairs, not {pair!r}")
-        first = whole_number("a first step in global_batch", pair[0], 0)
-        size = whole_number("a size in global_batch", pair[1], 1)
+            raise UsageError(f"{name} must list (first_step, size) pairs, not {pair!r}")
+        first = whole_number(f"a first step in {name}", pair[0], 0)
+        size = whole_number(f"a size in {name}", pair[1], 1)
         if first <= previous:
-            raise UsageError(f"global_batch's first steps must rise: {first} follows {previous}")
+            raise UsageError(f"{name}'s first steps must rise: {first} follows {previous}")
         previous = first
         if not stages or stages[-1][1] != size:
             stages.append((first, size))
     if not stages or stages[0][0] != 0:
-        raise UsageError("global_batch must begin at step 0, as in [(0, 256), (1000, 512)]")
+        raise UsageError(f"{name} must begin at step 0, as in [(0, 256), (1000, 512)]")
     return tuple(stages)
+
+
+def normalise_slots(slots: GlobalBatch | None) -> Slots:
+    if slots is None:
+        return None
+    stages = normalise(slots, "slots")
+    return stages if len(stages) > 1 else stages[0][1]
+
+
+def stages_of(slots: Slots) -> Stages:
+    return ((0, slots),) if isinstance(slots, int) else slots or ()
+
+
+def slots_at(slots: Slots, step: int) -> int:
+    """How many slots a job has fixed for this step. Zero if it has one for each worker."""
+    return next((count for first, count in reversed(stages_of(slots)) if first <= step), 0)
 
 
 def batches_within(

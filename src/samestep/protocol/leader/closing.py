@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from samestep.core.entries import Checkpoint, Compared, Entry, Finish, Fork, Matched, View
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Action
+from samestep.core.order.steps import slots_at
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.layout import among_contributors
 from samestep.protocol.leader import carried, departures, proofs, shards, survivor
@@ -169,7 +170,7 @@ def _next_slots(term: Term, view: View, *, resizing: bool) -> int:
     """
     start = term.history.start
     if start and start.settings.slots:
-        return start.settings.slots
+        return slots_at(start.settings.slots, term.directive.step + 1)
     if resizing:
         machines = term.roster.choose_machines(view.machines, term.wanted_machines, resize=True)
         if not isinstance(machines, str):

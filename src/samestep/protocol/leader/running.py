@@ -400,13 +400,15 @@ class Running:
         if not (history.matching.owed or term.balances):
             ended = max(ended, ahead - 1)
         cover, routing = self._cover, term.routing_choice.routing
+        slots = recorded.slots if recorded else history.slots
+        term.pace.fit_slots(slots, term.routing_choice.sides)
         return Directive(
             term.directive.term,
             0,
             self._view.number,
             step,
             action,
-            slots=recorded.slots if recorded else history.slots,
+            slots=slots,
             replayed=step < history.cursor,
             admit=self._admitting,
             save=term.checkpoint_schedule.step == step >= ahead,

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from samestep.core.entries import Start
 from samestep.core.messages.agents import Action, Directive, Trust
 from samestep.core.messages.workers import Assignment, GiveDigests, Go, SlotClaim, Slots
+from samestep.core.order.steps import slots_at
 from samestep.core.reduce.tree import Span, Spans, cut, size
 from samestep.protocol.layout import MachineLayout
 from samestep.protocol.member.local_workers import LocalWorkers
@@ -153,17 +154,17 @@ class Assignments:
             chosen.run.be_witness()
         return [worker for worker, _ in due]
 
-    def follow(self, step: int, slots: int, world_size: int, *, proves: bool) -> None:
+    def follow(self, step: int, world_size: int, *, proves: bool) -> None:
         """Starts the body with no slot, on each worker that does not run it so already."""
         for worker in (each for each in self._local_workers.all if each.step == step):
-            run, idle = worker.run, self._idle(worker, slots, world_size, proves=proves)
+            run, idle = worker.run, self._idle(worker, world_size, proves=proves)
             if not (run and run.follows and run.assignment == idle):
-                worker.set_run(self.start_idle(worker, slots, world_size, proves=proves))
+                worker.set_run(self.start_idle(worker, world_size, proves=proves))
 
-    def start_idle(self, worker: Worker, slots: int, world_size: int, *, proves: bool) -> WorkerRun:
+    def start_idle(self, worker: Worker, world_size: int, *, proves: bool) -> WorkerRun:
         """With `proves`, a worker that owes a proof goes on to repeat slot 0."""
         self._runs += 1
-        idle = self._idle(worker, slots, world_size, proves=proves)
+        idle = self._idle(worker, world_size, proves=proves)
         go = Go(self._runs, idle, first=Slots(self._runs, (), last=True))
         self._port.workers.send(worker.local_rank, go)
         return WorkerRun(self._runs, idle, (), follows=True)
@@ -179,14 +180,14 @@ class Assignments:
             else:  # It may contribute only after its loop, so there is nothing to wait for.
                 self._port.workers.send(worker.local_rank, worker.run.close())
 
-    def _idle(self, worker: Worker, slots: int, world_size: int, *, proves: bool) -> Assignment:
+    def _idle(self, worker: Worker, world_size: int, *, proves: bool) -> Assignment:
         """A replay passes no step without this machine's vote, so it has had that step's order."""
-        assert worker.step is not None
+        assert worker.step is not None and worker.start is not None
         replayed = self._latest.replayed and self._latest.step == worker.step
         return Assignment(
             worker.step,
             Action.RUN,
-            slots,
+            slots_at(worker.start.settings.slots, worker.step) or world_size,
             worker.rank,
             world_size,
             replayed,

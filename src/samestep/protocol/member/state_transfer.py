@@ -164,6 +164,9 @@ class StateTransfer:
     def _admit(self, worker: Worker, state: Bytes | None) -> None:
         copied = self._view.source is StateSource.LIVE and self._step > 0
         worker.admit(self._step, Evidence.COPIED if copied else Evidence.RESUMED)
+        if worker.start and worker.edition:
+            self._port.disk.keep_program(worker.start, worker.edition)
+            worker.edition = ()
         directive = self._directive
         order = Admit(
             self._step,

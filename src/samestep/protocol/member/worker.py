@@ -13,7 +13,7 @@ from collections.abc import Callable, Mapping
 from enum import Enum, auto
 from typing import NamedTuple
 
-from samestep.core.entries import Start
+from samestep.core.entries import SourceFile, Start
 from samestep.core.messages.agents import Action, Findings, Trust
 from samestep.core.messages.evaluation import Ask
 from samestep.core.messages.gathering import BlobId
@@ -94,6 +94,7 @@ class Worker:
         self.phase = Phase.STARTING
         self.exited = False
         self.start: Start | None = None  # What it passed to `join`.
+        self.edition: tuple[SourceFile, ...] = ()  # Its files, until the job has accepted them.
         self.step: int | None = None  # The step whose state it has, once it is admitted.
         self.since: int | None = None  # The step at which it was admitted.
         self.absent = False  # It is new, and the current step does not wait for it.

@@ -25,7 +25,7 @@ from numpy.typing import NDArray
 
 from samestep.core.errors import DataError, UsageError
 from samestep.core.order.order import Order
-from samestep.core.order.steps import whole_number
+from samestep.core.order.steps import slots_at, whole_number
 from samestep.data.feed import Feed
 from samestep.state.tensors import imported_torch
 from samestep.system.deadlock import endless_waits
@@ -118,7 +118,7 @@ class Preparers:
         slots = range(place.slot + 1, held.stop) if place.slot in held else range(0)
         step = place.step
         for _ in range(_PARTS_AHEAD * self._count + 1):
-            if step >= self._limit:
+            if step >= self._limit or slots_at(self._order.slots, step) not in (0, place.slots):
                 return
             for slot in range(slots.start, min(slots.stop, self._order.size(step))):
                 yield Place(step, slot, place.slots)

@@ -1,5 +1,6 @@
 """The code, libraries and hardware of a program. The ledger keeps them to explain drift."""
 
+import os
 import platform
 import sys
 from contextlib import suppress
@@ -10,7 +11,9 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from samestep.core.entries import SourceFile
 from samestep.core.messages.agents import Findings
+from samestep.core.os_text import storable
 from samestep.device import cuda
 from samestep.state.tensors import imported_torch
 from samestep.system.own_code import is_own_file
@@ -26,6 +29,15 @@ class OwnFiles(NamedTuple):
     code: dict[str, int]  # Those, and the others that this rank has imported.
     inputs: dict[str, int]
     altered: dict[str, int]
+    texts: dict[tuple[str, str], bytes]  # By module and path.
+
+    def edition(self) -> tuple[SourceFile, ...]:
+        """The files of `code`."""
+        return tuple(
+            SourceFile(storable(module), storable(path), source)
+            for (module, path), source in self.texts.items()
+            if digested(module, path, source).items() <= self.code.items()
+        )
 
 
 @cache
@@ -34,14 +46,17 @@ def own_files() -> OwnFiles:
     if Program.running:
         files = Program.running.files
         reached = files.joined()
-        return OwnFiles(reached, reached | files.code, files.inputs, dict(files.altered))
+        code = reached | files.code
+        return OwnFiles(reached, code, files.inputs, dict(files.altered), dict(files.texts))
     found: dict[str, int] = {}  # There is no launcher, so Python has read the files itself.
+    texts: dict[tuple[str, str], bytes] = {}
     for name, module in list(sys.modules.items()):
         path = getattr(module, "__dict__", {}).get("__file__")
         if isinstance(path, str) and path.endswith(".py") and is_own_file(path):
             with suppress(OSError):
-                found |= digested(name, path, Path(path).read_bytes())
-    return OwnFiles(found, found, {}, {})
+                source = texts[name, os.path.abspath(path)] = Path(path).read_bytes()
+                found |= digested(name, path, source)
+    return OwnFiles(found, found, {}, {}, texts)
 
 
 def started_as() -> tuple[tuple[str, ...], str]:

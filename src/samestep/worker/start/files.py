@@ -10,7 +10,6 @@ import os
 import sys
 from collections import Counter, deque
 from contextlib import suppress
-from hashlib import blake2b
 from itertools import islice
 from math import inf
 from pathlib import Path
@@ -18,6 +17,7 @@ from typing import Any, NamedTuple
 
 from samestep.core.errors import UsageError
 from samestep.storage.sources import Sources, new_log
+from samestep.storage.sources import digest_of_source as _digest
 from samestep.system import opens
 from samestep.system.own_code import is_own_file
 from samestep.worker.start import patches
@@ -48,6 +48,7 @@ class Files:
     def __init__(self, sources: Sources, script: str, package: str, arguments: list[str]) -> None:
         """`script` is an absolute path. Raises OSError if it cannot be read."""
         self.code: dict[str, int] = {}  # A digest of each own file that has been run so far.
+        self.texts: dict[tuple[str, str], bytes] = {}  # All that have a digest, by module and path.
         self.inputs: dict[str, int] = {}
         self.altered: dict[str, int] = {}  # See `Start`.
         self._sources, self._script, self._package = sources, script, package
@@ -169,6 +170,7 @@ class Files:
 
     def _digested(self, module: str, path: str, source: bytes) -> dict[str, int]:
         digest = digested(module, path, source)
+        self.texts[module, path] = source
         if self._is_altered(path):
             self.altered |= digest
         return digest
@@ -309,10 +311,6 @@ def _as_one(inputs: dict[str, _Input]) -> tuple[str, _Input]:
 def _is_text(path: str) -> bool:
     with open(path, "rb", buffering=0) as file:
         return os.path.getsize(path) <= _LARGEST_TEXT and b"\0" not in file.read(_LARGEST_UNNAMED)
-
-
-def _digest(content: bytes) -> int:
-    return int.from_bytes(blake2b(content, digest_size=8).digest())
 
 
 def _caller() -> str:

@@ -108,6 +108,13 @@ class Pace:
             self._rebalance(np.array(even_counts(slots, self._machines, sides)), self._usual, sides)
         self._is_fitted, self._before = True, None
 
+    def fit_slots(self, slots: int, sides: Sequence[Sequence[int]]) -> None:
+        """Call before each directive, since a job's slots may change at any step."""
+        if self.counts and sum(self.counts) != slots:
+            self._take(())
+            self._is_fitted = False
+            self.fit_counts(slots, sides)
+
     @property
     def loads(self) -> bytes:
         """By place, how long it would take over a further slot, on a scale where 64 is usual."""

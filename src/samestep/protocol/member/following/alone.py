@@ -45,9 +45,8 @@ def catch_up(context: Context, heartbeats: Heartbeats) -> None:
                 raise left_early(worker.step, [worker.rank])
             results, voted = worker.backlog[0]
             if (run := worker.late_run) is None:
-                slots, world_size = context.directive.slots, context.view.world_size
-                proves = bool(voted.work)
-                run = context.assignments.start_idle(worker, slots, world_size, proves=proves)
+                world_size, proves = context.view.world_size, bool(voted.work)
+                run = context.assignments.start_idle(worker, world_size, proves=proves)
                 worker.set_late_run(run)
             if not deliver(port, [(worker, run)], context.me.id, results):
                 local_workers.replace(worker)

@@ -82,9 +82,7 @@ class Follower:
         if not committed and directive.action is not Action.RUN:
             return None
         known = self._known.get(context.step)
-        context.assignments.follow(
-            context.step, directive.slots, context.view.world_size, proves=known is not None
-        )
+        context.assignments.follow(context.step, context.view.world_size, proves=known is not None)
         parcel = self.fetcher.results.get(context.step)
         runs = [(each, each.run) for each in workers if each.run]
         if parcel is not None and not deliver(self._port, runs, parcel.sender, parcel.items):
