@@ -123,3 +123,45 @@ def test_a_ranks_records_follow_the_steps_own_slots():
 def test_bad_stages_are_refused_by_name(slots):
     with pytest.raises(samestep.UsageError, match="slots"):
         samestep.Order(samestep.Manifest.from_counts([9]), seed=1, global_batch=8, slots=slots)
+
+
+@slow
+def test_a_pool_goes_through_the_stages(train, unbroken):
+    pool = "--pool", "1-3", "--checkpoint-dir", "shared"
+    assert train("run", *pool, slots=STAGES, balance=True, dies_at=[4]) == unbroken
+
+
+SHARDED = """
+import json, os, signal, sys
+import torch
+import samestep
+
+arguments = json.loads(sys.argv[1])
+dies = arguments.pop("dies", False)
+torch.manual_seed(0)
+model = torch.nn.Sequential(torch.nn.Linear(8, 300), torch.nn.Linear(300, 300))
+optimizer = torch.optim.AdamW(model.parameters())
+
+def loss(part):
+    if dies and (part.step, part.slot) == (4, 1) and not os.path.exists("died"):
+        open("died", "w").close()
+        os.kill(os.getpid(), signal.SIGKILL)
+    return model(torch.sin(torch.tensor(part.ids)[:, None] * torch.arange(8))).square().mean()
+
+data, state = samestep.Manifest.from_counts([960]), {"model": model, "optimizer": optimizer}
+with samestep.join(data, seed=5, global_batch=24, steps=14, state=state, **arguments) as job:
+    for step, _ in samestep.torch.train(job, model, optimizer, loss, clip=1.0, shard=True):
+        pass
+if job.rank == 0:
+    print(json.dumps(model[1].weight.double().sum().item()))
+"""
+
+
+@slow
+def test_a_sharded_job_grows_through_a_kill_and_a_resume(shell, train):
+    pytest.importorskip("torch")
+    (shell.folder / "train.py").write_text(SHARDED)
+    shared = "--checkpoint-dir", "shared"
+    train("run", *shared, "--machines", 2, "--until", 9, slots=STAGES[:2], dies=True, code=75)
+    resumed = train("run", *shared, "--machines", 3, slots=STAGES, balance=True)
+    assert resumed == train("one", slots=STAGES)

@@ -21,6 +21,7 @@ from samestep.core.messages.agents import Action
 from samestep.core.messages.shards import Declared
 from samestep.core.messages.workers import Admit, Go, Left, PassFailed
 from samestep.core.order.order import Order
+from samestep.core.order.steps import slots_at
 from samestep.core.reduce.work import Work
 from samestep.core.shards.room import Crew
 from samestep.data.feed import Feed
@@ -82,7 +83,7 @@ class Loop:
         self._session, self._order, self._feed, self._state = session, order, feed, state
         self._evaluator, self._step, self._limit = evaluator, admit.step, start.limit
         self._begun = self._has_declared = False
-        slots = start.settings.slots or admit.world_size
+        slots = slots_at(start.settings.slots, admit.step) or admit.world_size
         self._crew = Crew(admit.world_size, admit.machines, slots, start.balance)
         self._preparers: Preparers | None = None
         self._sharded: Link | None = None
