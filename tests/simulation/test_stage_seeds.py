@@ -22,7 +22,7 @@ def test_changing_slots_survive_random_faults():
         "other slots at a resume",
         "followed by a worker",
         "uneven counts",
-        "update written COPY",
+        "update written IN_PLACE",
     )
     assert all(events[name] for name in wanted), events
 
