@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from samestep.core.entries import Machine, Sharding, Shards, StateSource, Stock, View
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Heartbeat
+from samestep.core.order.steps import slots_at
 from samestep.core.shards import room
 from samestep.core.shards.placement import holders, place
 from samestep.protocol.halt import MustHalt, other_cut
@@ -78,7 +79,8 @@ def shortfall(history: History, machines: Sequence[Machine]) -> str:
         return ""
     memory = min(x.memory for x in [x for x in machines if x in view.machines] or machines)
     workers = sum(each.workers for each in machines)
-    crew = room.Crew(workers, len(machines), start.settings.slots or workers, start.balance)
+    slots = slots_at(start.settings.slots, history.cursor) or workers
+    crew = room.Crew(workers, len(machines), slots, start.balance)
     lack = room.shortfall(history.footprint, sharding.copies, crew, memory) if memory else ""
     return lack and f"the sharded state does not fit on {len(machines)}: a machine has {lack}"
 
