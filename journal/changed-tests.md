@@ -115,3 +115,12 @@ See `leaving-with-notice.md`.
 | `test_a_change_moves_little_more_than_it_must` | Stricter: 1.1 times the least for one machine, where it was 2.7, and 1.2 for twelve |
 | `test_copysets_are_few_and_the_ledger_has_a_byte_for_each_piece` | The entry now has a table of copysets, so it may have 200 further bytes, where it had 50 |
 | The simulator's count of a piece's copies at each commit | It leaves out the machines that are `behind`, which have no vote |
+
+## With editions of the program
+
+`replay` and `fork` now run the job's own copy unless a script is named.
+
+| Test | What changed |
+| --- | --- |
+| `test_fork_and_replay_compare_the_next_state_that_the_ledger_has`, `test_past_the_last_recorded_state_only_the_jobs_own_program_is_trusted`, `test_a_fork_is_not_rebuilt_with_a_changed_program`, `test_replay_reruns_the_step_and_changes_nothing` | They name the script that they have edited. Their checks are as before |
+| The simulator's referee | It takes a step's slots from the job's stages, if it has any, and otherwise from the commit before, as it did |

@@ -14,6 +14,7 @@ from . import (
     seats,
     sets,
     shards,
+    stages,
     stores,
 )
 from .world import Violation, World
@@ -33,6 +34,7 @@ SCENARIOS = {
     "entering": churn.simulate_any_fault,
     "stores": stores.simulate,
     "forks": forks.simulate,
+    "stages": stages.simulate,
     "pools": pools.simulate,
     "sets": sets.simulate,
     "links": links.simulate,
