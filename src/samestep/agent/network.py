@@ -89,7 +89,7 @@ class TcpNetwork:
                 hello=lambda: self._complete(self._member.heartbeats.build()),
                 timeout_s=self._timeout_s,
             )
-        if self._leader not in links:
+        if links and self._leader not in links:
             self._leader, self._unanswered = seats.addresses[0], _MISSED_REPLIES + 1
 
     @property
