@@ -28,7 +28,8 @@ A newcomer has voted for fewer than two commits. With one, a machine that fails 
 | Who is right when nobody else is there? | In a pool the ledger. Elsewhere the new agents, since a crash and an edit are a documented resume | |
 | A crash in an empty pool? | The machine's fault below the cursor, and the program's at it | Otherwise a poisoned record would turn away every machine for ever |
 | Other bits before a witness? | The step is run again without it, and its results are *void* | A retry alone halted: survivors had used the spoilt sums, and saw other bits |
-| A proof on which the body fails? | A trial, as before | The simulator's programs that know their rank lost every newcomer |
+| Whose proof is the reference? | That of the witness's vote | Any vote with an older machine counted. Seed 1004 merged the odd machine's with one, and the job halted |
+| A proof on which the body fails? | A trial, as before | The simulator's programs that know their rank lost every newcomer. Merged votes still hid such a failure, until seed 852 of `followers` |
 | Other bits from a host and folder that have served? | A trial, as before | Under `run`, hidden state gave exit 2 and blamed an agent |
 | A follower that crashes at a new step each time? | Its deaths are added up | The count was by step, so it cost a view twice a second without end: 114 views in a minute |
 

@@ -1,9 +1,12 @@
 """A pool goes on through any coming and going, and has the bits of one worker that had no fault."""
 
+from pathlib import Path
+
 import pytest
 
 from samestep.core.errors import Exit
 
+from .cluster import flags
 from .pools import ENDLESS, Pool, stops_in_fixed_bits
 
 pytestmark = pytest.mark.slow
@@ -63,3 +66,22 @@ def test_a_program_without_slots_is_refused(make):
     machine = pool.add()
     assert pool.ends(Exit.USAGE, "`slots`").committed_steps == 0
     assert "--pool needs a program that passes `slots`" in pool.log(machine)
+
+
+def test_run_takes_a_pool_and_its_metrics_tell_of_it(shell):
+    pool = "--dir", "run", "--pool", "1-2", "--checkpoint-dir", "shared", "--coordinators", 1
+    program = Path(__file__).with_name("program.py"), *flags(ENDLESS)
+    env = {"FAULT_FOLDER": str(shell.folder)}
+    job = shell.start("run", *pool, *program, env=env)
+    shell.status_when(lambda now: now.machines == 2 and now.committed_steps > 5)
+    lines = shell.run("metrics", "--dir", "run").out.splitlines()
+    found = dict(line.removeprefix("samestep_").rsplit(" ", 1) for line in lines if line[0] != "#")
+    assert [found[f"pool_{each}"] for each in ("machines", "least", "most")] == [
+        "2.0",
+        "1.0",
+        "2.0",
+    ]
+    assert 0 < float(found["first_time_share"]) < 1
+    assert "2 machines, for a size of 1 to 2" in shell.run("status", "--dir", "run").out
+    shell.run("stop", "--dir", "run")
+    job.ends_with(75)

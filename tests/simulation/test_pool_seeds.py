@@ -25,7 +25,7 @@ _BUGS = {
 
 
 def test_a_pool_goes_on_whoever_comes():
-    events = sum((run_seed("pools", seed) for seed in range(40)), Counter())
+    events = sum((run_seed("pools", seed) for seed in [*range(40), 1004]), Counter())
     oddities = "program", "processor", "bits", "crashes"
     assert all(events[f"turned away for its {each}"] for each in oddities)
     assert events["all of the pool lost"] and events["proof before a witness"]

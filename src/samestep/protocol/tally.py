@@ -20,6 +20,7 @@ from samestep.core.messages.agents import (
 from samestep.core.messages.shards import HeldPieces
 from samestep.core.reduce.spec import Name
 from samestep.core.reduce.tree import Spans
+from samestep.core.reduce.work import describe_difference
 from samestep.protocol.halt import MustHalt, left_early
 
 
@@ -188,7 +189,7 @@ class Tally:
                 "in place, as with `copy_`.",
             )
         if key := _differing(ours.work, theirs.work):
-            self.dispute = f"the same slots' key {key!r} differs {between('work')}"
+            self.dispute = f"{describe_difference(key)} {between('work')}"
         self._ranks = ranks | self._ranks
         self.findings = Findings(
             ours.state or theirs.state,

@@ -10,9 +10,18 @@ from samestep.core.reduce.tree import Span
 _FAILED = "(a failure)"
 
 
-def has_failed(digests: Mapping[str, int]) -> bool:
+def has_failed(*proofs: Mapping[str, int]) -> bool:
     """Whether the body failed on the proof's slots, which says nothing of its bits."""
-    return bool(digests.get(_FAILED))
+    return any(digests.get(_FAILED) for digests in proofs)
+
+
+def describe_difference(key: str) -> str:
+    return f"the same slots' key {key!r} differs"
+
+
+def is_of_bits(dispute: str) -> bool:
+    """Whether a merged vote's dispute is over the bits of two proofs that were both completed."""
+    return dispute.startswith("the same slots'") and describe_difference(_FAILED) not in dispute
 
 
 class Work:

@@ -21,9 +21,9 @@ from typing import TypeVar
 from samestep.core.entries import Machine, Start
 from samestep.core.errors import TURNED_AWAY, Exit, without_traceback
 from samestep.core.messages.agents import ExitOrder, Heartbeat, Vote
-from samestep.core.reduce.work import has_failed
+from samestep.core.reduce.work import has_failed, is_of_bits
 from samestep.protocol.agreement import difference
-from samestep.protocol.layout import contributors
+from samestep.protocol.layout import contributors, ranks_by_place
 from samestep.protocol.leader.term import Term
 
 # The facts of `Start.environment` that may change the bits of any later step.
@@ -100,16 +100,19 @@ class Newcomers:
             heard = (self._roster.heartbeats.get(voters[place].id) for place in vote.machines)
             return [each.machine for each in heard if each and each.is_newcomer]
 
-        old = [each for each in votes if len(new_in(each)) < len(each.machines)]
+        seats = zip(view.machines, ranks_by_place(view), strict=True)
+        witness = next((machine for machine, ranks in seats if directive.witness in ranks), None)
+        old = [each for each in votes if any(voters[at] == witness for at in each.machines)]
         known = {key: digest for each in old for key, digest in each.findings.work.items()}
         if not known or any(has_failed(each.findings.work) for each in votes):
             return False
         odd = {
             machine
             for vote in votes
-            if (vote.dispute and len(vote.machines) > 1)
+            if (is_of_bits(vote.dispute) and len(vote.machines) > 1)
             or any(known.get(key, x) != x for key, x in vote.findings.work.items())
             for machine in filter(self._may_blame, new_in(vote))
+            if machine != witness
         }
         for machine in sorted(odd, key=voters.index):
             self.turn_away(machine, _OTHER_BITS)

@@ -207,7 +207,7 @@ class Worker:
             return
         if evidence := evidence_of(work := self.run.done.findings.work, committed):
             self.weigh(evidence)
-            self.has_other_bits = evidence is Evidence.DIFFERED and not has_failed(work)
+            self.has_other_bits = evidence is Evidence.DIFFERED and not has_failed(work, committed)
         else:  # The slot needs the result of a group, which no follower gets.
             self._needs_witness = True
 
