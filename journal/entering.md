@@ -22,6 +22,10 @@ is still waited for: gradients are freed as they leave, so covering it would mak
 The first version seated the machine after one step. Its worker was not yet trusted, so the roll call took it for needy again, and it lost its slots for
 a second step. It is now seated after two. A view between two steps costs a roll call, and no work.
 
+**Faults can now overlap.** A test killed the workers of two of four machines, and lost a third, within four short steps. The job used to wait for each successor.
+Now neither was trusted by the third fault, so one worker was left, and the job replayed. Waiting while half of the machines are new did not help, and was taken out: by the clock, such a
+loss is as likely while the job waits. That try showed that a first step which does wait named no witness, and so was retried.
+
 **A machine that has lost one of several workers** keeps its pieces, and gets slots in proportion to the workers that it has left.
 
 **A loss can cost more than two steps.** The gap is the part of the step that had run, the time-out, and the whole step again, since the other

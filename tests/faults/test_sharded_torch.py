@@ -49,7 +49,9 @@ def test_clipping_differs_from_torchs_only_by_rounding(unbroken):
 @pytest.mark.parametrize(("dtype", "balance"), [("float32", None), ("bfloat16", True)])
 def test_kills_a_lost_machine_and_a_resize_change_no_bit(make, unbroken, capsys, dtype, balance):
     program = {"dtype": dtype, "clip": 1.0}
-    job = make(Gpt, machines=4, program=program | {"balance": balance})
+    # Each successor is waited for, or the third fault could leave a lone survivor.
+    least = 4 if balance else None
+    job = make(Gpt, machines=4, min_machines=least, program=program | {"balance": balance})
     places = ("computing", 2, 1), ("committed", 4, 2), ("computing", 6, 0), ("computing", 7, 0)
     in_body, in_pass, lost, resized = (job.trap(*place) for place in places)
     job.kill(job.start().caught(in_body))
