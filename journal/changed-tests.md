@@ -125,3 +125,9 @@ See `leaving-with-notice.md`.
 | `test_fork_and_replay_compare_the_next_state_that_the_ledger_has`, `test_past_the_last_recorded_state_only_the_jobs_own_program_is_trusted`, `test_a_fork_is_not_rebuilt_with_a_changed_program`, `test_replay_reruns_the_step_and_changes_nothing` | They name the script that they have edited. Their checks are as before |
 | The simulator's referee | It takes a step's slots from the job's stages, if it has any, and otherwise from the commit before, as it did |
 | `test_kills_a_lost_machine_and_a_resize_change_no_bit`, with `balance` | It counted on the job's waiting for each successor, and now asks for that with `--min-machines 4`. Its faults and checks are the same. `test_sharded_churn.py` has a job that goes on. See [entering](entering.md) |
+
+## Pools
+
+| Test | Change |
+| --- | --- |
+| `Job.left` in `tests/simulation` | An agent may now be turned away for other bits, but only if the program forgets something or a fault has changed a worker. Any other leave still fails the seed |
