@@ -131,3 +131,10 @@ See `leaving-with-notice.md`.
 | Test | Change |
 | --- | --- |
 | `Job.left` in `tests/simulation` | An agent may now be turned away for other bits, but only if the program forgets something or a fault has changed a worker. Any other leave still fails the seed |
+
+## Replaced coordinators
+
+| Test | Why |
+| --- | --- |
+| The referee of the simulator's `seats` | It forbade any term of an ended set that lacks the change. A paused candidate may win an earlier term, which commits nothing (seed 145). It now forbids later terms, and its planted bug is still caught |
+| `test_ledger_files.py`, `test_large_steps.py`, `test_other_users.py` | They pass `Seats.of(...)` where they passed a list, and assert the same |
