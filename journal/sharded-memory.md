@@ -46,4 +46,4 @@ and did not find out whether the peak is now at the start or at the last checkpo
 
 **What is left.** With three copies the floor is 3.125 times the weights, so the goal's slope needs `copies=2` or more machines. The old weights must
 outlast an abort, and the sums the commit, because [the update comes before the commit](sharded-step.md). A machine with several slots also
-holds a partial sum for each of its subtrees, until its last slot has given that piece.
+held a partial sum for each of its subtrees, until [gradients streamed](streaming-gradients.md).
