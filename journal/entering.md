@@ -24,7 +24,7 @@ a second step. It is now seated after two. A view between two steps costs a roll
 
 **Faults can now overlap.** A test killed the workers of two of four machines, and lost a third, within four short steps. The job used to wait for each successor.
 Now neither was trusted by the third fault, so one worker was left, and the job replayed. Waiting while half of the machines are new did not help, and was taken out: by the clock, such a
-loss is as likely while the job waits. That try showed that a first step which does wait named no witness, and so was retried.
+loss is as likely while the job waits. That try showed that a first step which does wait named no witness, and so was retried. That is mended.
 
 **A machine that has lost one of several workers** keeps its pieces, and gets slots in proportion to the workers that it has left.
 

@@ -1,12 +1,14 @@
 """What machines that come and go cost a sharded job."""
 
+from unittest.mock import patch
+
 import pytest
 
 from samestep.core.entries import StateSource
 from samestep.core.errors import Exit
 from samestep.core.shards import mending
 from samestep.core.shards.placement import holders
-from samestep.protocol.leader import shards
+from samestep.protocol.leader import entering, shards
 from samestep.protocol.member.shards import moves
 from samestep.protocol.member.shards.pieces import Pieces
 
@@ -76,6 +78,13 @@ def test_the_last_step_waits_for_a_machine_that_starts():
     job.strike(workers=job.agents()[0].local_workers.values())
     *_, going_on, last = later_views(job)
     assert going_on.behind and not last.behind and last.start == 8
+
+
+def test_a_step_that_waits_for_a_new_worker_is_not_retried_for_it():
+    job = begin([2] * 2, start_s=3)
+    with patch.object(entering, "starting", lambda *_: ()):
+        job.strike(workers=job.agents()[0].local_workers.values())
+        assert not any("no witness" in each.reason for each in later_views(job))
 
 
 def test_a_machine_that_starts_hands_over_the_only_copies():

@@ -196,6 +196,8 @@ class Cover:
         news = self._news()
         trusts = {trust for each in news for trust in each.trust or [Trust.NO_STATE]}
         is_ready = Trust.COMPUTE_UNTESTED in trusts or any(each.activity.joining for each in news)
+        view = self._view  # In a sharded job, the first step waits for a machine that is needy.
+        is_ready |= bool(view.shards and view.needy) and step == view.start
         if must := is_ready or (Trust.NO_STATE in trusts and not self.is_on(step)):
             self._check_until, self._unusual_until = step + 1, step
         elif Trust.UPDATE_UNTESTED in trusts:
