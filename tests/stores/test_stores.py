@@ -218,3 +218,11 @@ def test_a_replay_from_a_store_gets_the_checkpoint_at_which_it_starts(shell, sto
     url = f"{store.url}/job"
     run(shell, "--checkpoint-dir", url, "--recover", "origin", "--keep-every", 4)
     assert "steps, 0 to 9" in shell.run("replay", "--dir", url, "--step", 9).err
+
+
+def test_a_store_keeps_the_program_for_a_replay(shell, store):
+    write(shell)
+    run(shell, "--checkpoint-dir", url := f"{store.url}/job")
+    shutil.rmtree(shell.folder / "run")
+    (shell.folder / "train.py").write_text("raise SystemExit(1)\n")
+    assert "own copy of train.py" in shell.run("replay", "--dir", url, "--step", 5).err
