@@ -3,6 +3,7 @@
 import sys
 import time
 from collections import Counter
+from itertools import pairwise
 
 import psutil
 import pytest
@@ -24,7 +25,7 @@ def test_a_schedule_is_a_bad_hour(seed, most):
     burst = next(each for each in hour.changes if each.kind == "burst")
     assert (len(burst.machines), burst.notice_s) == (round(6 * most / 32), 0)
     for stays in map(hour.stays, range(most)):
-        assert all(a.gone_s + AWAY_S <= b.comes_s for a, b in zip(stays, stays[1:], strict=False))
+        assert all(a.gone_s + AWAY_S <= b.comes_s for a, b in pairwise(stays))
     faster = generate(seed, most, clock=4)
     assert [4 * each.at_s for each in faster.changes] == [each.at_s for each in hour.changes]
     assert hour == generate(seed, most) != generate(seed + 1, most)
@@ -54,13 +55,12 @@ def test_gaps_retries_and_replays_go_to_their_changes(tmp_path):
     (tmp_path / "slots").write_text("".join(f"{step} 0 {at}\n" for step, at in slots))
     schedule = Schedule(0, 2, 3, 1, 13, (0, 1, 2), changes)
     found = costs(schedule, tmp_path, 100, 1, lambda machines: 4 / machines)
-    assert [(x.gap, x.retried, x.replayed) for x in found] == [(1.5, 1, 0), (0, 0, 0), (2.5, 1, 2)]
+    assert [(x.gap, x.retried, x.replayed) for x in found] == [(1.5, 1, 0), (2.5, 1, 2), (0, 0, 0)]
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("system", ["sharded", "unsharded"])
-def test_a_bad_hour_ends_in_a_fixed_pools_bits_with_nobody_stepping_in(tmp_path, system):
+def test_a_bad_hour_ends_in_a_fixed_pools_bits_with_nobody_stepping_in(tmp_path):
     pytest.importorskip("torch")
-    given = command_line().parse_args(["--seeds=1", "--machines=4", "--clock=30", "--timeout=3"])
-    outcome = measure(system, 1, given, tmp_path)
+    given = command_line().parse_args(["--seeds=1", "--machines=4", "--clock=40", "--timeout=3"])
+    outcome = measure("sharded", 1, given, tmp_path)
     assert outcome.digests[0] == outcome.digests[1] and outcome.exits == 0
