@@ -25,7 +25,7 @@ def first(piece):
     return {"m": np.zeros_like(piece.weights), "v": np.zeros_like(piece.weights)}
 
 
-def body(step):
+def step_function(step):
     for part in step.parts:
         found = loss_and_gradients(weights, part.records) if len(part.ids) else {}
         part.contribute("loss", np.array([found.get("loss", 0), found.get("bytes", 0)], float))
@@ -51,7 +51,7 @@ state = {"weights": weights, "moments": moments}
 with samestep.join(
     args.manifest, seed=7, global_batch=192, steps=args.steps, slots=8, state=state
 ) as job:
-    for step, loss in job.steps(body):
+    for step, loss in job.steps(step_function):
         if job.rank == 0 and (step.number % 100 == 0 or step.number == args.steps - 1):
             print(f"step {step.number:5}  loss {loss:.4f}")
     if job.rank == 0:

@@ -1,6 +1,6 @@
 """What the ledger says about the job, worked out by applying its entries in order.
 
-It is the same on every coordinator. A pass is one run of the body of the program's loop. A replay
+It is the same on every coordinator. A pass is one run of the code in the program's loop. A replay
 runs committed steps again, and compares them with the ledger.
 """
 

@@ -48,8 +48,8 @@ class LostGradientCheck:
             if own and not any(_gradient(each).any() for each in own):
                 raise UsageError(
                     f"the gradients were cleared before {type(optimizer).__name__} applied them, "
-                    "so it would learn nothing. Remove zero_grad(): the loop's body begins after "
-                    "backward"
+                    "so it would learn nothing. Remove zero_grad(): the code in the loop runs "
+                    "after backward"
                 )
 
         with register_optimizer_step_pre_hook(before_update), _writes_through_data() as written:

@@ -1,4 +1,4 @@
-"""What a body is given: the step, and a part for each slot that this rank holds."""
+"""What a step function is given: the step, and a part for each slot that this rank holds."""
 
 import operator
 import time
@@ -37,8 +37,8 @@ class Step:
         self.replayed = run.assignment.replayed
         """True when this has been done before, and is done again to rebuild the state.
 
-        In a body, that means that the step is committed. In the loop, it means that the pass is
-        known to have run to its end, and that it made no evaluation.
+        In the step function, that means that the step is committed. In a pass, it means that the
+        pass is known to have run to its end, and that it made no evaluation.
         """
         self.metrics: dict[str, Any] = {}
         """Numbers by name. The ledger records those that are here when the loop's pass ends."""
@@ -223,7 +223,7 @@ class Part:
 
 def run_of(holder: Step | Part) -> BodyRun:
     if not isinstance(holder, Step | Part):
-        raise UsageError(f"expected the body's step or one of its parts, not {holder!r:.80}")
+        raise UsageError(f"expected the step function's step or part, not {holder!r:.80}")
     return holder._run
 
 

@@ -66,7 +66,7 @@ class RollCall:
         ):
             cover.needs_parts = True
             term.port.warn(
-                "the program's body fails on a rank that has no part, so from now on the job waits "
+                "the step function fails on a rank that has no part, so from now on the job waits "
                 "for a machine that is late. With `balance`, `step.parts` may be empty"
             )
         if any(each.loop.needs_own_slots for each in term.member_heartbeats):

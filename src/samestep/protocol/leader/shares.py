@@ -16,8 +16,8 @@ def different_files(step: int) -> MustHalt:
     return MustHalt(
         Exit.NOT_REPRODUCIBLE,
         f"the machines saved different files as the checkpoint of step {step}, though "
-        "their ranks agreed on the state, so none counts. Does a thread or the body change "
-        "the state? If not, check the machines' memory. Every commit is safe.",
+        "their ranks agreed on the state, so none counts. Does a thread or the step function "
+        "change the state? If not, check the machines' memory. Every commit is safe.",
     )
 
 

@@ -477,5 +477,5 @@ class BodyRun:
         if not self.open:
             raise UsageError(
                 f"step {self.assignment.step} is over. Contribute and read results inside the "
-                "body, and return what the loop needs"
+                "step function, and return what the loop needs"
             )

@@ -82,8 +82,8 @@ class Sharded:
     def update(self, step: Step, function: Callable[[Piece], object]) -> None:
         """Has `function` change each piece's `weights` and `state`, as the step is committed.
 
-        It runs after the body, on the piece's holders, and maybe more than once. Tensors to which
-        no part has contributed are skipped.
+        It runs after the step function, on the piece's holders, and maybe more than once. Tensors
+        to which no part has contributed are skipped.
         """
         run = run_of(step)
         gradients = self._link.gradients(run)
