@@ -1,6 +1,8 @@
 """JAX's arrays and trees in the state, and as a step function's results."""
 
+import gc
 import json
+import weakref
 from typing import NamedTuple
 
 import numpy as np
@@ -10,6 +12,7 @@ from samestep.core.errors import UsageError
 from samestep.state.digest import survey
 from samestep.state.jax import outlines
 from samestep.state.state import State, decode
+from samestep.worker import evaluation
 
 jax = pytest.importorskip("jax")
 optax = pytest.importorskip("optax")
@@ -106,6 +109,37 @@ def test_a_restore_keeps_what_is_equal_already():
     assert new.values["frozen"] is frozen
 
 
+def layers(activation=jax.nn.relu):
+    """Equinox's modules have functions among their leaves."""
+    return Box([jnp.ones(2), activation, Box(abs)])
+
+
+def test_functions_in_a_tree_stay_the_programs_own_wherever_the_tree_goes():
+    donor, new = (State({"model": layers(), "best": None}) for _ in range(2))
+    weights, *functions = donor.values["model"].value
+    donor.values.update(best=donor.values["model"], model=Box([weights + 1, *functions]))
+    new.restore(snapshot(donor))
+    for key, expected in ("best", 1), ("model", 2):
+        weights, activation, inner = new.values[key].value
+        assert (weights.tolist(), activation, inner.value) == ([expected] * 2, jax.nn.relu, abs)
+    assert decode(snapshot(new))["model"]["0"][0].tolist() == [2, 2]
+    new.values["model"] = layers(jax.nn.gelu)
+    with pytest.raises(UsageError, match=r"'model.0.1' became a function"):
+        snapshot(new)
+
+
+def test_the_first_arrays_are_freed_once_training_has_replaced_them():
+    make, update = KINDS["train state"]
+    state = State({"train": make(), "deep": {"er": {"w": jnp.zeros(2)}}})
+    state.first_values()  # The loop begins.
+    firsts = [weakref.ref(x) for x in jax.tree.leaves(state.values) if isinstance(x, jax.Array)]
+    deep = jax.tree.map(jnp.cos, state.values["deep"])
+    state.values.update(train=update(state.values["train"]), deep=deep)
+    state.end_pass()
+    gc.collect()
+    assert [each() for each in firsts] == [None] * 5
+
+
 def nnx_state():
     rngs = nnx.Rngs(0)
     model = nnx.Sequential(nnx.Linear(2, 2, rngs=rngs), nnx.Dropout(0.5, rngs=rngs))
@@ -126,6 +160,19 @@ def test_objects_of_nnx_are_restored_in_place():
     assert described([*map(nnx.state, own.values())]) == described(
         [*map(nnx.state, donor.values.values())]
     )
+
+
+def test_an_object_of_nnx_that_changes_outside_the_state_is_refused_unless_it_is_scratch():
+    values, metric = nnx_state(), nnx.MultiMetric(loss=nnx.metrics.Average())
+    average, sharer = nnx.clone(values["model"]), nnx.Sequential(values["model"])
+    metric.samestep_scratch = True
+    (state := State(values)).begin_loop()
+    nnx_step(sharer.layers[0], values["optimizer"])
+    metric.update(values=1.0)
+    state.check()
+    nnx.update(average, nnx.state(values["model"], nnx.Param))
+    with pytest.raises(UsageError, match=r"Sequential is not in .* average}.* instead$"):
+        state.check()
 
 
 def in_place(values):
@@ -181,3 +228,8 @@ def test_a_rank_with_only_the_outline_builds_the_returned_tree():
 def test_a_returned_node_that_no_other_rank_could_make_is_refused():
     with pytest.raises(UsageError, match="'g/0' is a Pair, and the state had none like it"):
         outlines.taken_apart([Pair(jnp.ones(1), 2)], "g", State({}).forms, {})
+
+
+def test_a_tree_that_an_evaluation_returns_is_refused_by_its_key():
+    with pytest.raises(UsageError, match="key 'scores' is a tree"):
+        evaluation._leaf({"scores": {"loss": jnp.ones(1)}}, ())

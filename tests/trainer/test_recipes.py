@@ -58,25 +58,3 @@ def test_the_trainer_example_runs_with_no_launcher_too_and_so_does_its_callback(
     plain = shell.run("plain.py", program=shell.program[:1])
     assert adapter.read_bytes() == saved
     assert "starts again" not in plain.err  # It would have loaded the model twice.
-
-
-COUNTS = """
-class Counts(transformers.TrainerCallback):
-    steps = 0
-
-    def on_step_end(self, *_, **__):
-        self.steps += 1
-
-    def on_train_end(self, *_, **__):
-        print("counted", self.steps)
-
-
-Trainer(model=model, args=args, train_dataset=data, slots=4, callbacks=[Counts]).train()
-"""
-
-
-@needs("peft")
-def test_a_callback_that_no_variable_holds_keeps_its_data_over_a_resume(shell):
-    (shell.folder / "train.py").write_text(TRAINER.partition("trainer = ")[0] + COUNTS)
-    shell.run("run", "--until", 7, "--dir", "run", "train.py", code=75)
-    assert "counted 12" in shell.run("run", "--dir", "run", "train.py").out

@@ -8,6 +8,7 @@ in place if it is still in the state, and otherwise leaves it alone. The record 
     containers  place -> an earlier place that holds the very same one.
 """
 
+import sys
 from typing import Any
 
 from samestep.core.errors import UsageError
@@ -24,6 +25,12 @@ class Identities:
         lasting = set(map(id, again.mutable.values()))
         places = _first_places(flat.mutable)
         self.first = {x: flat.mutable[x] for key, x in places.items() if key in lasting}
+
+    def release(self) -> None:
+        """Frees those that nothing else refers to, since they cannot come back into the state."""
+        for was in reversed(list(self.first)):  # The outer ones first.
+            if sys.getrefcount(self.first[was]) == 2:  # The table's reference, and the call's.
+                del self.first[was]
 
     def describe(self, flat: Flattener) -> Record:
         places = _first_places(flat.mutable)

@@ -102,8 +102,12 @@ class State:
         self.links = ""  # Those that came with the restored snapshot. See `outside.links`.
 
     def first_values(self) -> list[Any]:
-        """The arrays, containers and objects that it had at `join`, unless they have been freed."""
-        alive = (x for held in self._firsts if (x := held()) is not None)
+        """The arrays, containers and objects that it had at `join`, unless they have been freed.
+
+        Call it once. It then lets go of them, since tuples and dicts have no weak references.
+        """
+        firsts, self._firsts = self._firsts, []
+        alive = (x for held in firsts if (x := held()) is not None)
         return [*self._identities.first.values(), *alive]
 
     def admitted(self, step: int, past: Past = _NO_PAST) -> None:
@@ -122,6 +126,8 @@ class State:
     def end_pass(self, step: int = 1) -> None:
         """Call after each pass of the loop, before any snapshot of `step`, which follows it."""
         self.modes.note()
+        self.forms.release()
+        self._identities.release()
         members = settle_sets(self.values) + self.modes.layers
         self._tidy(step)
         self._is_checked, self._kind = False, FirstFile.CURRENT

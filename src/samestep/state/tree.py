@@ -152,7 +152,7 @@ class Flattener:
         self.jax_nodes: dict[str, JaxNode] = {}
         self._depth = 0
         self._objects: list[str] = []
-        self._in_generator = self._in_context = self._in_nnx = False
+        self._in_generator = self._in_context = self._in_nnx = self._in_jax = False
 
     def flatten(self, value: Any, name: str) -> Node:
         kind = type(value)
@@ -199,6 +199,10 @@ class Flattener:
             inner = self.flatten(value.state_dict(), name)
             self._objects.pop()
             return ["object", inner, _frozen_parameters(value)]
+        if self._in_jax and callable(value) and not jax.is_node(value):
+            place = unique_name(name, self.jax_nodes)
+            self.jax_nodes[place] = JaxNode(value, jax.FunctionForm(value), [])
+            return ["jax node", place, []]
         if kind in FUNCTIONS and self._objects and not self._in_context:
             self.code.setdefault(name, value)
             return ["function"]
@@ -253,7 +257,9 @@ class Flattener:
             [] if self._in_nnx or isinstance(value, tuple) else [child for _, child in children]
         )
         self.jax_nodes[place] = JaxNode(value, form, watched)
+        was_in_jax, self._in_jax = self._in_jax, True
         items = [[key, self.flatten(child, child_name(name, key))] for key, child in children]
+        self._in_jax = was_in_jax
         return ["jax node", place, items]
 
     def _flatten_container(self, value: Any, name: str) -> Node:

@@ -8,13 +8,13 @@ from typing import TYPE_CHECKING, Any
 
 from transformers import Trainer
 from transformers.integrations.neftune import deactivate_neftune
-from transformers.trainer_callback import ExportableState
 from transformers.trainer_utils import EvalLoopOutput
 
 from samestep.core.errors import UsageError
 from samestep.core.order.steps import whole_number
 from samestep.transformers import exports, hooks
 from samestep.transformers.arguments import check_arguments
+from samestep.transformers.callbacks import callbacks_of, searched
 from samestep.transformers.evaluation import Evaluation
 from samestep.transformers.tallies import Tally
 from samestep.transformers.training import Training
@@ -111,8 +111,8 @@ class TrainerMixin(_Base):  # type: ignore[misc]
     def _inner_training_loop(self, *_: Any, ignore_keys_for_eval: Any = None, **__: Any) -> Any:
         # The search for carried data enters the program's classes. It would miss a trainer that no
         # variable holds, and the callbacks in the library's list.
-        unsaved = [x for x in self.callback_handler.callbacks if not isinstance(x, ExportableState)]
-        type(self).in_training = {"trainer": self, "callbacks": unsaved}
+        callbacks = list(map(searched, callbacks_of(self)))
+        type(self).in_training = {"trainer": self, "callbacks": callbacks}
         self._samestep.training = training = Training(self, ignore_keys_for_eval)
         output = training.run()
         if self.neftune_noise_alpha is not None:

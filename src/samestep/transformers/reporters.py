@@ -28,7 +28,7 @@ class Reporters:
     def __init__(self, trainer: Any) -> None:
         self._trainer, self._handler = trainer, trainer.callback_handler
         callbacks = self._handler.callbacks
-        self._loggers = list(filter(_is_logger, callbacks))
+        self._loggers = list(filter(is_logger, callbacks))
         self._bars = [each for each in callbacks if isinstance(each, ProgressCallback)]
         self._job: Job | None = None
         self._begun = False
@@ -83,7 +83,7 @@ class Reporters:
             getattr(each, event)(args, state, control, **context)
 
 
-def _is_logger(callback: Any) -> bool:
+def is_logger(callback: Any) -> bool:
     bases = type(callback).__mro__
     return any(base.__module__.startswith("transformers.integrations") for base in bases)
 

@@ -5,6 +5,7 @@ from typing import Any
 
 from samestep.torch.body import LossFunction
 from samestep.transformers import tallies
+from samestep.transformers.callbacks import run_by_passes
 from samestep.worker.step import Part
 
 
@@ -12,7 +13,7 @@ def slot_functions(trainer: Any, loader: Any) -> tuple[Callable[[Part], Any], Lo
     """The function that collates a part, and the one that gives its loss."""
     # The search for carried data follows a closure's cells, and so finds what these read.
     data, collator, compute_loss = loader.dataset, loader.collate_fn, trainer.compute_loss
-    is_prepared = trainer.args.dataloader_num_workers > 0
+    is_prepared, also_read = trainer.args.dataloader_num_workers > 0, run_by_passes(trainer)
 
     def collate(part: Part) -> Any:
         ids = part.ids.tolist()
@@ -20,6 +21,7 @@ def slot_functions(trainer: Any, loader: Any) -> tuple[Callable[[Part], Any], Lo
         return collator(fetch_many(ids) if fetch_many else [data[each] for each in ids])
 
     def mean_loss(part: Part) -> Any:
+        _ = also_read
         inputs = trainer._prepare_inputs(part.prepared if is_prepared else collate(part))
         # The stock loop divides each sum by the step's tokens. A mean with its count is the same.
         count = trainer._get_num_items_in_batch([inputs], trainer.args.device)

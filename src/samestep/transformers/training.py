@@ -22,6 +22,7 @@ from samestep.state.outside.kinds import has_state_dict
 from samestep.torch import backward, train
 from samestep.torch.sums import GRAD_NORM
 from samestep.transformers import exports, ranks
+from samestep.transformers.callbacks import EarlyCopies
 from samestep.transformers.hooks import listener
 from samestep.transformers.progress import Progress
 from samestep.transformers.reporters import Reporters
@@ -30,6 +31,8 @@ from samestep.worker.job import Job, join
 from samestep.worker.step import Step
 
 _STEPPED_BY_EVALUATION = torch.optim.lr_scheduler.ReduceLROnPlateau, GreedyLR
+# An evaluation or a callback replaces these attributes, which would then pass for carried data.
+_REPLACED = "control", "gather_function", "_gen_kwargs"
 
 
 class Training:
@@ -71,8 +74,10 @@ class Training:
 
     def run(self) -> Any:
         trainer, options = self._trainer, self._options
+        copies = EarlyCopies(trainer)
         for event in "on_train_begin", "on_epoch_begin", "on_step_begin":
             self._fire(event)
+        copies.note()
         trainer.model_wrapped.train()
         data, batch, steps = Manifest.from_counts([self._records]), self._batch, self._steps
         with join(
@@ -84,6 +89,7 @@ class Training:
             balance=options.balance,
             state=self._state(),
         ) as job:
+            copies.check()
             options.job = job
             self._reporters.attach(job)
             ranks.follow(trainer, job.rank)
@@ -93,6 +99,7 @@ class Training:
                 vars(trainer.control).update(control)
                 trainer.model_wrapped.train()
             self._began, is_first = time.time(), True
+            firsts = {name: x for name, x in vars(trainer).items() if name in _REPLACED}
             for step, loss in self._loop(job):
                 if is_first:  # Speeds are those of this process.
                     options.first_tokens = trainer.state.num_input_tokens_seen
@@ -101,10 +108,18 @@ class Training:
                 self._reporters.step = step
                 stops = self._pass(step, loss.item())
                 self._reporters.step = None
+                self._put_back(firsts)
                 if stops:
                     break
         ranks.follow(trainer, job.rank)
         return self._finalize_training(job)
+
+    def _put_back(self, firsts: dict[str, Any]) -> None:
+        own = vars(self._trainer)
+        vars(firsts["control"]).update(vars(own["control"]))
+        for name in _REPLACED:
+            own.pop(name, None)
+        own.update(firsts)
 
     def _state(self) -> dict[str, Any]:
         trainer, extra = self._trainer, self._options.extra_state

@@ -31,6 +31,7 @@ from samestep.data import retry
 from samestep.data.manifest import Manifest
 from samestep.data.reader import Reader
 from samestep.state.digest import changed_names, digests
+from samestep.state.jax.outlines import is_tree
 from samestep.state.state import State
 from samestep.state.tensors import as_array, tensor_copy, tensor_kind
 from samestep.state.torch.kept_settings import KeptSettings
@@ -217,7 +218,12 @@ class Evaluator:
 def _leaf(values: Mapping[str, Any], varying: Collection[str]) -> Sums:
     sums, size = {}, 0
     for group, key in names_in(values, "evaluate"):
-        array = as_array(value := values[key])
+        if is_tree(value := values[key]) and not isinstance(value, list | tuple):
+            raise UsageError(
+                f"key {key!r} is a tree, and the function given to evaluate must return one array "
+                "or number for each key"
+            )
+        array = as_array(value)
         dtype = dtype_name((group, key), array)
         size += array.nbytes + len(key)
         if size > MAX_BYTES:

@@ -7,6 +7,7 @@ itself has made, and the record names that one for each node that lies elsewhere
 from typing import Any
 
 from samestep.core.errors import UsageError
+from samestep.state.jax.values import FunctionForm
 from samestep.state.tree import Flattener
 from samestep.state.weak import reference
 
@@ -19,6 +20,10 @@ class Forms:
             for place, node in flat.jax_nodes.items()
             if node.children
         }
+
+    def release(self) -> None:
+        """Lets go of the children of the first nodes that have been freed."""
+        self._began = {place: x for place, x in self._began.items() if x[0]() is not None}
 
     def place_of(self, form: Any) -> str | None:
         return next((place for place, first in self.first.items() if first == form), None)
@@ -38,10 +43,12 @@ class Forms:
                     )
             if place not in self.first or self.first[place] != node.form:
                 if (first := self.place_of(node.form)) is None:
+                    what = f"{kind} whose static fields, such as functions,"
+                    what = "function that" if type(node.form) is FunctionForm else what
                     raise UsageError(
-                        f"state {place!r} became a {kind} whose static fields, such as functions, "
-                        "no value of the state had at join, so it cannot be restored; keep what "
-                        "changes in arrays, as optax.inject_hyperparams does"
+                        f"state {place!r} became a {what} no value of the state had at join, so it "
+                        "cannot be restored; keep what changes in arrays, as "
+                        "optax.inject_hyperparams does"
                     )
                 moved[place] = first
         return moved

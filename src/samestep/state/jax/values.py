@@ -5,12 +5,25 @@ of optax. Its *form* is all that it has besides its children, which may include 
 """
 
 import sys
+from collections.abc import Iterable
+from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from samestep.core.errors import UsageError
+
+
+@dataclass(frozen=True)
+class FunctionForm:
+    """A function among a node's children, as in Equinox, counts as a node that is all form."""
+
+    function: Any
+    num_leaves = 0
+
+    def unflatten(self, _children: Iterable[Any]) -> Any:
+        return self.function
 
 
 def is_array(value: object) -> bool:
@@ -59,3 +72,17 @@ def nnx_of(value: object) -> Any:
     """Flax's `nnx` if this is one of its objects, which change in place. Otherwise None."""
     nnx = sys.modules.get("flax.nnx")
     return nnx if nnx is not None and issubclass(type(value), nnx.Pytree) else None
+
+
+def nnx_members(value: Any) -> list[Any]:
+    """The objects and variables inside an object of nnx."""
+    nnx = sys.modules["flax.nnx"]
+    found = (each for path, each in nnx.iter_graph(value) if path)
+    return [each for each in found if isinstance(each, nnx.Pytree | nnx.Variable)]
+
+
+def nnx_arrays(value: Any) -> list[tuple[Any, list[Any]]]:
+    """Each variable of an object of nnx, with its arrays."""
+    leaves = sys.modules["jax"].tree.leaves
+    variables = (each for each in nnx_members(value) if not nnx_of(each))
+    return [(x, [y for y in leaves(x) if is_array(y) and not y.is_deleted()]) for x in variables]

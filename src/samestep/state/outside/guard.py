@@ -1,8 +1,9 @@
 """The one rule that stops a job early.
 
 An object with `state_dict` and `load_state_dict` that the loop changes is in the state, or is
-marked `samestep_scratch`. So is each parameter of an optimizer that trains the state. A restarted
-worker would begin any other afresh, and digests show that only once it affects a result, if ever.
+marked `samestep_scratch`. So is each parameter of an optimizer that trains the state, and each
+object of nnx if the state has one. A restarted worker would begin any other afresh, and digests
+show that only once it affects a result, if ever.
 """
 
 import gc
@@ -17,6 +18,7 @@ import numpy as np
 
 from samestep.core.errors import UsageError
 from samestep.state.digest import array_digest
+from samestep.state.jax import values as jax
 from samestep.state.outside.frames import running_frames, variables_of
 from samestep.state.outside.kinds import (
     attributes_of,
@@ -47,13 +49,17 @@ class Guard:
         """Raises `UsageError` if an object has changed since the first check that saw it."""
         found = _objects_in_reach()
         inner = {id(x) for each in filter(is_module, found) for x in _layers(each)}
+        for each in filter(jax.nnx_of, found):
+            inner.update(() if id(each) in inner else map(id, jax.nnx_members(each)))
         watched = [each for each in found if id(each) not in inner and not is_scratch(each)]
         if not watched:
             return
-        saved, changed = Saved(self._values, watched), []
+        saved, changed = Saved(self._values, [x for x in watched if not jax.nnx_of(x)]), []
         self._first = {key: first for key, first in self._first.items() if first[0]() is not None}
-        for each in _left_out(watched, found, saved):
-            leaves = set(_leaves(each, (), saved))
+        of_nnx = list(filter(jax.nnx_of, watched))
+        others = _left_out([x for x in watched if not jax.nnx_of(x)], found, saved)
+        left_out = ((each, set(_leaves(each, (), saved))) for each in others)
+        for each, leaves in chain(left_out, _left_out_of_nnx(of_nnx, saved)):
             if id(each) not in self._first:
                 with suppress(TypeError):  # Without a weak reference, its id could mislead.
                     self._first[id(each)] = weakref.ref(each), leaves
@@ -64,7 +70,7 @@ class Guard:
 
 
 def _objects_in_reach() -> list[Any]:
-    """The objects with a `state_dict` that the running code's variables lead to.
+    """The objects with a `state_dict`, or of nnx, that the running code's variables lead to.
 
     The garbage collector's list would not do, since it omits whatever `gc.freeze` has frozen.
     """
@@ -82,7 +88,7 @@ def _objects_in_reach() -> list[Any]:
         fresh = {id(x): x for x in filter(gc.is_tracked, level) if id(x) not in seen}
         seen |= fresh
         level = list(islice(chain.from_iterable(map(_in, fresh.values())), 10 * _MOST_OBJECTS))
-    return [each for each in seen.values() if has_state_dict(type(each))]
+    return [each for each in seen.values() if has_state_dict(type(each)) or jax.nnx_of(each)]
 
 
 def _in(value: Any) -> list[Any]:
@@ -113,6 +119,17 @@ def _left_out(watched: list[Any], found: list[Any], saved: Saved) -> Iterator[An
         bare = [x for x in parameters_of(optimizer) if not saved.has_address(x.data_ptr())]
         if saved.has(optimizer) or len(bare) < len(parameters_of(optimizer)):
             yield from (x for x in bare if id(x) not in owned and not is_scratch(x))
+
+
+def _left_out_of_nnx(objects: list[Any], saved: Saved) -> Iterator[tuple[Any, set[Leaf]]]:
+    """Each with its leaves, less those of the variables that it shares with the state."""
+    kept = [node.value for node in saved.jax_nodes.values() if jax.nnx_of(node.value)]
+    shared = {id(member) for each in kept for member in jax.nnx_members(each)}
+    for each in objects if kept else ():  # Otherwise the program fills them from its own arrays.
+        own = (
+            x for variable, held in jax.nnx_arrays(each) if id(variable) not in shared for x in held
+        )
+        yield each, {((at,), array_digest(jax.elements_of(x, "")[0])) for at, x in enumerate(own)}
 
 
 def _is_part(inner: Any, outer: Any) -> bool:

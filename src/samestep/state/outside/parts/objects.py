@@ -9,6 +9,7 @@ from typing import Any, cast
 
 import numpy as np
 
+from samestep.state.jax.values import nnx_of
 from samestep.state.outside.hooks import derived_by_hooks, hooks_on
 from samestep.state.outside.interpreter import ABSENT
 from samestep.state.outside.kinds import attributes_of, has_state_dict, is_a, is_own_code
@@ -118,6 +119,8 @@ class Instance(Kind):
             parts = _of_layer(value, attributes)
         elif has_state_dict(type(value)):
             parts = _of_stateful(value, attributes, saved)
+        elif nnx_of(value):  # It keeps its own books in these.
+            parts = Parts({k: x for k, x in attributes.items() if not k.startswith("_pytree__")})
         else:
             parts = Parts(attributes)
         parts.passages["(class)"] = type(value)
