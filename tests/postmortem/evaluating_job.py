@@ -48,7 +48,8 @@ def evaluate(when):
         if args.fault and when == args.fault_at and part.slot == 9:
             strike()
         time.sleep(args.part_s)
-        note("parts", [when, job.rank, part.records.tolist()])
+        # A function that named its rank would share no part with the others.
+        note("parts", [when, os.getpid(), part.records.tolist()])
         noise = np.random.rand() + random.random()
         loss = np.float32(np.sin(part.ids * state["weights"][0]).sum() * 10 ** (4 * noise))
         if args.mistake == "state":

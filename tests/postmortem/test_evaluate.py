@@ -49,11 +49,9 @@ def test_each_record_counts_once_with_the_same_bits_at_any_world_size(shell, nam
 def test_ranks_share_the_work_and_training_cannot_tell(shell):
     run = start(shell, "run", "--workers", 2, "--machines", 2, args=["--part-s", 0.05])
     digest, _ = outcome(shell, "run", run)
-    parts = [(rank, ids) for when, rank, ids in notes(shell, "run", "parts") if when == "5"]
-    common = max((ids for _, ids in parts), key=[ids for _, ids in parts].count)
-    assert sorted(rank for rank, ids in parts if ids == common) == [0, 1, 2, 3]
-    assert sorted(each for _, ids in parts for each in ids) == sorted([*range(103), *common * 3])
-    assert len({rank for rank, ids in parts if ids != common}) > 1
+    parts = [(pid, ids) for when, pid, ids in notes(shell, "run", "parts") if when == "5"]
+    assert sorted(each for _, ids in parts for each in ids) == [*range(103)]
+    assert len({pid for pid, _ in parts}) > 1
     assert start(shell, "plain", args=["--callers", "none"]).ends_with(0).out.split()[-1] == digest
 
 

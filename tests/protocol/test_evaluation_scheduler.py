@@ -191,6 +191,17 @@ class Cluster:
         answers = self.evaluate(self.timed(lambda rank, task: -1), **options)
         return answers if self.computed == before else None
 
+    def replay_a_step(self, function, **options):
+        """Like `replay`, once a commit has stored which functions' totals have matched."""
+        self.faults = 0
+        self.evaluate(function, **options)
+        self.commit()
+        self.elect()
+        self.history.cursor -= 1
+        self.launch()
+        before, answers = self.computed, self.evaluate(lambda *_: {"x": value(-1)}, **options)
+        return answers if self.computed == before else None
+
 
 def small_cluster(seed):
     random = Random(seed)
@@ -209,7 +220,10 @@ def test_with_a_name_every_rank_and_every_replay_gets_the_fixed_trees_sum(seed):
     cluster.elect()
     cluster.launch()
     assert cluster.evaluate(cluster.timed(lambda rank, task: leaves[task]), tasks=tasks) == answers
-    alike = {"tasks": tasks, "key": lambda rank: 8, "reads": lambda rank: 1}
+    function = cluster.timed(lambda rank, task: leaves[task])
+    assert cluster.replay_a_step(function, tasks=tasks) == answers
+    cluster = small_cluster(seed)
+    alike = {"tasks": tasks, "reads": lambda rank: 1}
     answers = cluster.evaluate(cluster.timed(lambda rank, task: leaves[task]), **alike)
     assert cluster.replay(**alike) == answers
 
@@ -246,6 +260,15 @@ def test_a_rank_that_differs_in_one_part_neither_adds_to_the_sums_nor_gets_them(
         assert all(sums["x"] == value(100 ** (rank % 2)) for rank, sums in answers.items())
         cluster.elect()
         cluster.launch()
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_functions_with_other_code_and_other_reads_are_summed_apart_and_replayed(seed):
+    cluster, options = Cluster(seed, machines=2, workers=3), {"tasks": 3, "code": lambda x: x % 3}
+    function = cluster.timed(lambda rank, task: rank % 3)
+    answers = cluster.evaluate(function, **options)
+    assert [answers[rank]["x"] for rank in range(6)] == [value(0), value(3), value(6)] * 2
+    assert cluster.replay_a_step(function, **options) == answers
 
 
 @pytest.mark.parametrize("seed", range(40))
@@ -305,14 +328,17 @@ def test_ranks_that_all_differ_cost_a_bounded_number_of_entries(key):
 
 @pytest.mark.parametrize("tasks", [None, 3])
 @pytest.mark.parametrize(("in_pass", "then"), [(False, None), (True, Fork("parent", 1, (), 0.0))])
-def test_sums_that_are_no_part_of_the_history_last_for_one_launch(tasks, in_pass, then):
+@pytest.mark.parametrize("kinds", [1, 2])
+def test_sums_that_are_no_part_of_the_history_last_for_one_launch(tasks, in_pass, then, kinds):
     cluster = Cluster(0, machines=1, workers=2)
-    options = {"tasks": tasks, "in_pass": in_pass, "reads": lambda rank: 1}
-    first = cluster.evaluate(cluster.timed(lambda rank, task: 1), **options)
+    options = {"tasks": tasks, "in_pass": in_pass, "reads": lambda rank: rank % kinds}
+    function = cluster.timed(lambda rank, task: 1)
+    first = cluster.evaluate(function, **options)
     if then:
         cluster.append(then)
     cluster.elect()
-    assert cluster.evaluate(None, **options) == first
+    # A new leader may not know that the second total has matched. Its clock would be a later one.
+    assert cluster.evaluate(function if tasks and kinds > 1 else None, **options) == first
     cluster.launch()
     second = cluster.evaluate(cluster.timed(lambda rank, task: 2), **options)
     assert [sums["x"] for sums in second.values()] == [value(2 * (tasks or 1))] * 2

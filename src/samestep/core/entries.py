@@ -297,6 +297,8 @@ class Commit(Record, frozen=True, tag=3):
     delivered: int = 0  # As `Delivered.step`.
     sharding: Sharding | None = None  # None: as at the step before.
     footprint: Footprint | None = None  # None: as at the step before.
+    # As `StateCheck.saved`, if the step function has just been found to read such data.
+    carried: tuple[str, ...] = ()
 
 
 class Checkpoint(Record, frozen=True, tag=4):

@@ -267,6 +267,7 @@ class History:
                 busy_us = timing.read_us + timing.compute_us
                 self.run_s += (busy_us + timing.reduce_us + timing.commit_us) / 1e6
                 self._note_state(entry.step, entry.state)
+                self.checks.note_saved(entry.carried)
                 self.matching.note_commit(entry.step)
                 self.trial, self.finished, self.left_at = None, False, None
                 self._note_progress()

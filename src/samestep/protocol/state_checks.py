@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from samestep.core.carried import HARMLESS
+from samestep.core.carried import HARMLESS, READ
 from samestep.core.entries import StateCheck
 
 _MOST_SAVED = 32
@@ -71,6 +71,11 @@ class StateChecks:
         if step >= self.step:
             self.step, self.last = step, state
 
+    def note_saved(self, names: tuple[str, ...]) -> None:
+        if names:
+            both = dict.fromkeys([*self.saved, *names])
+            self.saved = [x for at, x in enumerate(both) if at < _MOST_SAVED or x == READ]
+
     def _note_carried(self, step: int, state: StateCheck, *, is_judged: bool) -> None:
         if self._outdated:
             self.saved, self.unsaved, self._outdated = [], [], False
@@ -78,7 +83,7 @@ class StateChecks:
         self.unjudged = self.unjudged - {*named} if is_judged else self.unjudged | {*named}
         cleared = {name for name in self.unjudged if HARMLESS + name in state.unsaved}
         self.unsaved = [x for x in dict.fromkeys([*self.unsaved, *named]) if x not in cleared]
-        self.saved = list(dict.fromkeys([*self.saved, *state.saved]))[:_MOST_SAVED]
+        self.note_saved(state.saved)
         if named:
             self.clear_from = None
         elif state.searched and self.clear_from is None:

@@ -49,13 +49,22 @@ def reads_digest(function: Any, rank: int) -> int:
 
 
 def reached_by(function: Any) -> Reads:
-    walk = _Reach()
+    walk = walk_from(function)
+    return Reads(set(walk.objects), walk.spelled, walk.variables)
+
+
+def globals_read_by(function: FunctionType) -> frozenset[str]:
+    return _names(function.__code__)[1] if is_own(function.__code__) else frozenset()
+
+
+def walk_from(function: Any) -> "Reach":
+    walk = Reach()
     walk.names |= {"loss", "model", "_modules"}  # Those of `samestep.torch`, and of any layer.
     for _ in range(2):  # An object may be met before the code that names its attributes.
         walk.objects, walk.functions, todo = {}, set(), [function]
         for value in islice(todo, _MOST_VALUES):
             todo += walk.enter(value)
-    return Reads(set(walk.objects), walk.spelled, walk.variables)
+    return walk
 
 
 class _Walk:
@@ -113,7 +122,7 @@ class _Walk:
                 yield cell.cell_contents
 
 
-class _Reach(_Walk):
+class Reach(_Walk):
     objects: dict[int, Any]  # It holds them, so that no id is reused.
 
     def enter(self, value: Any) -> list[Any]:

@@ -5,6 +5,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from samestep.core.carried import READ
 from samestep.core.entries import digest_of
 from samestep.core.errors import UsageError
 from samestep.core.messages.agents import Findings
@@ -16,6 +17,7 @@ from samestep.worker.function_digests import reached_by
 from samestep.worker.metrics import as_metrics, as_text, check_name
 from samestep.worker.start.environment import own_files
 from samestep.worker.step import Step
+from samestep.worker.tripwire import Tripwire
 
 _MAX_NAME_LENGTH = 200
 _MAX_NAMES = 100  # For one checkpoint.
@@ -47,12 +49,14 @@ class SelfCheck:
         self.has_callback = False  # See `Findings`.
         self.has_peers = False  # Whether other ranks' states are compared with this one.
         self._searched = True  # Whether that has looked since the loop's last pass.
+        self._is_watched = False  # Whether the tripwire is set for this pass.
         self._step: Step | None = None  # The one whose pass is running.
         self._metrics: dict[str, float] = {}  # What the last pass left in `step.metrics`.
 
     def expect_loop(self, function: object, world_size: int) -> None:
         """`function` is the program's step function."""
         self._function, self.has_peers = function, world_size > 1
+        self._tripwire = Tripwire(function, self._values)
 
     def end_preamble(self) -> None:
         """Call when the program first asks for a step, before its state is restored."""
@@ -101,7 +105,9 @@ class SelfCheck:
     def look_outside(self, *, surely: bool) -> None:
         """Looks for data that the program carries outside the state."""
         assert self._carried is not None
-        self._searched |= self._carried.look(surely=surely or bool(self._names))
+        if self._carried.look(surely=surely or bool(self._names)):
+            self._searched = True
+            self._tripwire.renew()
 
     def look(self) -> StateDigests:
         """Digests the state as it is now."""
@@ -146,9 +152,14 @@ class SelfCheck:
         assert self._carried is not None
         self._carried.begin_pass()
         self._state.modes.begin_pass()
+        self._is_watched = READ not in self._carried.names
+        if self._is_watched:
+            self._tripwire.begin_pass()
 
     def end_pass(self) -> None:
-        assert self._step is not None
+        assert self._step is not None and self._carried is not None
+        if self._is_watched and self._tripwire.end_pass():
+            self._carried.note_touched()
         self._metrics = as_metrics(self._step.metrics, "step.metrics")
         self._is_current, self._step = False, None
 
@@ -176,6 +187,9 @@ class SelfCheck:
         has `computed` on some records.
         """
         names = None if self._names is None else tuple(sorted(self._names))
+        if self._carried:
+            self._carried.look_if_touched()
+        saved = self._carried.names if self._carried else ()
         layers = self._state.modes.set_by_loop
         modes = self._state.modes.digests() if layers and computed() else {}
         found = Findings(
@@ -186,6 +200,7 @@ class SelfCheck:
             has_callback=self.has_callback,
             layers=layers,
             lost=self._lost,
+            saved=saved if now is not None or READ in saved else (),
             modes_set=self._state.modes.were_set(),
         )
         found = found.with_work(work) if work else found
@@ -203,7 +218,6 @@ class SelfCheck:
             state=now.digests,
             nans=now.nans,
             unsaved=self._carried.unsaved if self._carried else (),
-            saved=self._carried.names if self._carried else (),
             saved_modes=self._state.modes.after_pass if layers else (),
             searched=self._searched,
         )

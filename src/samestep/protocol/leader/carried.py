@@ -9,7 +9,7 @@ halts until the user chooses.
 from collections.abc import Iterable, Sequence
 
 from samestep.core.carried import MADE, READ, listed
-from samestep.core.entries import Policy, Recover, Start, StateSource
+from samestep.core.entries import Policy, Recover, StateSource
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Findings, Heartbeat, Trust
 from samestep.protocol.halt import MustHalt
@@ -46,7 +46,8 @@ def must_go_back(
     whole_up_to = max(history.checks.untouched, (restores or [history.restored_at])[-1])
     lacks_saved = bool(history.checks.saved) and min(_starts(start, kept)) > whole_up_to
     if is_needed_by_all(history, policy) and start > history.origin:
-        lacks_saved |= len(kept) < machines
+        # With `balance` a late machine keeps its workers. A donor turns away any that are new.
+        lacks_saved |= len(kept) < machines and not (history.start and history.start.balance)
         lacks_saved |= any(min(x.trust, default=Trust.NO_STATE) is Trust.NO_STATE for x in kept)
     return (lacks_saved and _is_guarded(policy)) or is_lost(history, policy, start, kept)
 
@@ -87,12 +88,9 @@ def _is_guarded(policy: Policy) -> bool:
     return policy.recover is not Recover.LOSSY and policy.replay_from is None
 
 
-def copy_will_do(start: Start | None, policy: Policy) -> bool:
-    """Whether a new worker may begin without the carried data that its step function reads.
-
-    A job with no state has no checkpoint to go back to, until the ledger names such data.
-    """
-    return not _is_guarded(policy) or bool(start and start.settings.stateless)
+def copy_will_do(policy: Policy) -> bool:
+    """Whether a new worker may begin without the carried data that its step function reads."""
+    return not _is_guarded(policy)
 
 
 def check_fork(history: History, policy: Policy) -> None:

@@ -4,6 +4,7 @@ from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
+from samestep.core.carried import READ
 from samestep.core.entries import (
     MAX_SCALARS,
     MAX_SHORT_DIGESTS,
@@ -47,7 +48,12 @@ def make_commit(
         state_check(tally, history),
         metrics=tally.findings.metrics,
         late_metrics=tally.late_metrics,
+        carried=() if tally.checked or READ in history.checks.saved else _if_read(tally),
     )
+
+
+def _if_read(tally: Tally) -> tuple[str, ...]:
+    return tally.findings.saved if READ in tally.findings.saved else ()
 
 
 def state_check(tally: Tally, history: History) -> StateCheck | None:

@@ -46,7 +46,7 @@ def _about_saved(history: History, names: list[str]) -> str:
         )
     return (
         f"{words}Its step function may read some of that, so each new worker sends the job back "
-        "to a checkpoint, and `balance` waits for every machine. To avoid both, keep it in `state`"
+        "to a checkpoint. To avoid that, keep it in `state`"
     )
 
 

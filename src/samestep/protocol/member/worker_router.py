@@ -144,7 +144,7 @@ class WorkerRouter:
     def _donated(self, worker: Worker, donation: Donation, state: Bytes) -> None:
         context = self._context
         worker.end_donation(donation.step)
-        is_enough = donation.is_enough or copy_will_do(worker.start, context.policy)
+        is_enough = donation.is_enough or copy_will_do(context.policy)
         if is_enough:
             self._steps.supplier.donated(donation, state)
         elif self._steps.supplier.owes_state:

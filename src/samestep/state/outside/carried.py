@@ -58,6 +58,7 @@ class Carried:
         self._program, self._preamble, self._reads = program, preamble, reads
         self._of_passes: set[str] | None = set()  # Labels, which are kept until the first pass.
         self._of_body: set[str] = set()
+        self._is_touched = False  # See `note_touched`. The next search clears it.
 
         sampler = Sampler(Saved(values))
         self._relative = relative_counts()
@@ -84,8 +85,17 @@ class Carried:
             self._search(whole=False)
             self._of_passes = None
 
+    def note_touched(self) -> None:
+        """A pass has changed something that the step function can reach, data or not."""
+        self._is_touched = True
+
+    def look_if_touched(self) -> None:
+        if self._is_touched:
+            self._search(whole=False)
+
     def leave_loop(self) -> None:
         """The last checkpoint is then taken while the program runs other code."""
+        self._is_touched = False
         for known in self._census.roots.values():
             if isinstance(known.kind, running.Frame):
                 known.kind.has_left = True
@@ -136,14 +146,18 @@ class Carried:
 
     def _is_read(self, search: Search) -> bool:
         """Marks the changes. Returns whether the step function can reach one that a pass made."""
-        of_passes = []
-        for change in (each for each in search.changes if not each.is_quiet):
-            if self._of_passes is not None and change.label not in self._of_passes:
-                self._of_body.add(change.label)
+        changes = [each for each in search.changes if not each.is_quiet]
+        if self._of_passes is not None:
+            self._of_body |= {each.label for each in changes} - self._of_passes
+        is_touched, self._is_touched = self._is_touched, False
+        suspects = [x for x in changes if is_touched or x.label not in self._of_body]
+        reads = self._reads() if suspects else Reads()
+        read = {x.label for x in suspects if reads.cover(*search.owners[x.path], x.key)}
+        if read <= self._of_body:  # Nothing else explains the touch, so a pass has changed these.
+            self._of_body -= read
+        for change in changes:
             change.is_bodys = change.label in self._of_body
-            of_passes += [] if change.is_bodys else [change]
-        reads = self._reads() if of_passes else Reads()
-        return any(reads.cover(*search.owners[each.path], each.key) for each in of_passes)
+        return bool(read)
 
     def _restore(
         self, data: Sequence[bytes | None], rank: int, roots: dict[str, Root], saved: Saved
