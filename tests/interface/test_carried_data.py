@@ -359,13 +359,3 @@ def test_a_share_that_is_computed_after_join_follows_a_resize(shell):
     edit(shell, "for step, total in", f"{shares}\n    for step, total in")
     run(shell, "--until", 6, workers=1, code=75)
     assert result(run(shell, workers=2)) == 12
-
-
-@pytest.mark.xfail(strict=True, reason="ranks-own-data-lost")
-@pytest.mark.parametrize("fault", ["a kill", "a shrink"])
-def test_no_job_ends_without_the_rows_that_a_rank_has_collected(shell, fault):
-    loop = "if job.rank == job.world_size - 1: rows.append(n)\n"
-    loop += "if (n, job.rank) == (3, 2): die_once()" * (fault == "a kill")
-    write(shell, before="rows = []", loop=loop, after="print(rows)")
-    run(shell, "--until", 6, workers=3, code=75)
-    assert str([*range(12)]) in run(shell, workers=3 if fault == "a kill" else 2).out

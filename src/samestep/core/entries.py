@@ -256,6 +256,8 @@ class StateCheck(Record, frozen=True):
     saved: tuple[str, ...] = ()  # What the program carries outside it that checkpoints hold.
     unmatched: bool = False  # One process alone stands behind it. See `protocol.matching`.
     alone: bool = False  # Only one worker took part.
+    # Each container or array of `saved` that passes fill, with the lowest rank whose passes do.
+    keepers: dict[str, int] = {}
 
 
 class Pacing(Record, frozen=True):

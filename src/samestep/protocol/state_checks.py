@@ -28,6 +28,7 @@ class StateChecks:
         # The data that the program carries outside `state`, by name. Checkpoints hold some,
         self.saved: list[str] = []
         self.untouched = 0  # and this is the last step at which a search found none of that.
+        self.keepers: dict[str, int] = {}  # As of the last check.
         self.unsaved: list[str] = []  # They lack the rest, as they lacked all up to version 0.4.
         self.bare = 0  # The last step at which a search had yet to find any of that,
         self.clear_from: int | None = None  # and the step from which none has found any more.
@@ -69,7 +70,7 @@ class StateChecks:
         if step > last_run:
             self.provable = last_run
         if step >= self.step:
-            self.step, self.last = step, state
+            self.step, self.last, self.keepers = step, state, state.keepers
 
     def note_saved(self, names: tuple[str, ...]) -> None:
         if names:

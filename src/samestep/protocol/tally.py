@@ -210,8 +210,14 @@ class Tally:
             modes_set=ours.modes_set or theirs.modes_set,
             layout=ours.layout or theirs.layout,
             saved=tuple(sorted({*ours.saved, *theirs.saved})[:MOST_NAMED]),
+            keepers=_lowest(ours.keepers, theirs.keepers),
             lost=dict(sorted([*ours.lost.items(), *theirs.lost.items()])),
         )
+
+
+def _lowest(ours: dict[str, int], theirs: dict[str, int]) -> dict[str, int]:
+    names = sorted({*ours, *theirs})[:MOST_NAMED]
+    return {name: min(each[name] for each in (ours, theirs) if name in each) for name in names}
 
 
 def compare_passes(

@@ -80,7 +80,7 @@ class SelfCheck:
             firsts=self._state.first_values(),
             links=self._state.links,
         )
-        self._lost = self._carried.lost
+        self._lost, self._rank = self._carried.lost, rank
         if any(saved):
             self.require_unchanged("restoring the program's own data", "It runs generators again")
 
@@ -146,6 +146,7 @@ class SelfCheck:
 
     def begin_pass(self, step: Step) -> None:
         self._names, self._step, self._searched = {}, step, False
+        self._rank = step.rank
         self._lost = {}
         if self._is_new:  # From now on it may be another's witness.
             self._is_new, self._made = False, self._preamble.digests()
@@ -220,4 +221,5 @@ class SelfCheck:
             unsaved=self._carried.unsaved if self._carried else (),
             saved_modes=self._state.modes.after_pass if layers else (),
             searched=self._searched,
+            keepers=dict.fromkeys(self._carried.collected, self._rank) if self._carried else {},
         )

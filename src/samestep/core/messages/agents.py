@@ -226,6 +226,7 @@ class Findings(Record, frozen=True):
     has_callback: bool | None = None  # Whether the program has called `job.on_metrics`.
     # Digests of the weights of its `Sharded`. They are compared at every step, and not recorded.
     weights: dict[str, int] = field(default_factory=dict)
+    keepers: dict[str, int] = field(default_factory=dict)  # See `StateCheck`.
 
     def with_work(self, digests: dict[str, int]) -> "Findings":
         """A new worker may have built another first state, so a proof compares what came of it."""

@@ -4,12 +4,16 @@ A worker has that data if it has run every pass since before the data first chan
 job was restored from a checkpoint that held it. If none has, the job goes back to a checkpoint.
 For data that cannot be saved, it replays from its first step where that is cheap, and otherwise
 halts until the user chooses.
+
+The lowest rank whose passes fill a container or an array is its *keeper*. The job also goes back
+when a keeper's worker is lost, or its rank goes to another. See journal/keepers.md.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
+from itertools import takewhile
 
 from samestep.core.carried import MADE, READ, listed
-from samestep.core.entries import Policy, Recover, StateSource
+from samestep.core.entries import Machine, Policy, Recover, StateSource
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Findings, Heartbeat, Trust
 from samestep.protocol.halt import MustHalt
@@ -39,17 +43,80 @@ def is_needed_by_all(history: History, policy: Policy) -> bool:
 
 
 def must_go_back(
-    history: History, policy: Policy, start: int, kept: Sequence[Heartbeat], machines: int
+    history: History,
+    policy: Policy,
+    start: int,
+    kept: Sequence[Heartbeat],
+    members: Sequence[Heartbeat],
 ) -> bool:
-    """Whether the state of those that are kept is not enough for a view of so many machines."""
+    """Whether the state of those that are kept is not enough for a view of these members."""
     restores = [view.start for view in history.recent_views if view.source is not StateSource.LIVE]
     whole_up_to = max(history.checks.untouched, (restores or [history.restored_at])[-1])
     lacks_saved = bool(history.checks.saved) and min(_starts(start, kept)) > whole_up_to
-    if is_needed_by_all(history, policy) and start > history.origin:
-        # With `balance` a late machine keeps its workers. A donor turns away any that are new.
-        lacks_saved |= len(kept) < machines and not (history.start and history.start.balance)
-        lacks_saved |= any(min(x.trust, default=Trust.NO_STATE) is Trust.NO_STATE for x in kept)
+    if start > history.origin and is_needed_by_all(history, policy):
+        lacks_saved |= any(min(x.trust, default=Trust.NO_STATE) is Trust.NO_STATE for x in members)
+        # With `balance`, a machine that is only late keeps its workers.
+        lacks_saved |= len(kept) < len(members) and not (history.start and history.start.balance)
+    if start > history.origin and (ranks := keepers(history, policy)):
+        lacks_saved |= not all(_stays(history, rank, members) for rank in ranks)
     return (lacks_saved and _is_guarded(policy)) or is_lost(history, policy, start, kept)
+
+
+def keepers(history: History, policy: Policy) -> set[int]:
+    """The ranks whose workers must not begin afresh, since they collect data for the program.
+
+    There are none if going back for that data would lose other data, which no checkpoint holds.
+    """
+    is_possible = _is_guarded(policy) and not _needed(history)
+    return set(history.checks.keepers.values()) if is_possible else set()
+
+
+def has_lost_keeper(history: History, policy: Policy, heartbeat: Heartbeat) -> bool:
+    """With `balance`, its new worker would get a copy of the state with no new view."""
+    machines = history.view.machines if history.view else ()
+    seats = filter(None, (_seat(machines, rank) for rank in keepers(history, policy)))
+    return any(at == heartbeat.machine.id and not _has_state(heartbeat, x) for at, x in seats)
+
+
+def moves_keeper(history: History, policy: Policy, leaving: Collection[int]) -> bool:
+    """Whether a keeper's rank may go to another worker, once these agents have left."""
+    machines = history.view.machines if history.view else ()
+    before = takewhile(lambda machine: machine.id not in leaving, machines)
+    return max(keepers(history, policy), default=-1) >= sum(each.workers for each in before)
+
+
+def check_size(history: History, policy: Policy, machines: Sequence[Machine]) -> None:
+    """Raises `MustHalt` if the job would go on without the rank that collects some data."""
+    size = sum(machine.workers for machine in machines)
+    gone = {name: rank for name, rank in history.checks.keepers.items() if rank >= size}
+    if gone and _is_guarded(policy) and policy.recover is not Recover.ORIGIN:
+        raise MustHalt(
+            Exit.USAGE,
+            f"no rank below {min(gone.values())} collects {listed(gone)}, outside `state`, so a "
+            f"job of size {size} would lose that. Resume with more workers, with --recover origin "
+            "to rebuild it, or with --recover lossy. Rank 0 keeps such data at any size",
+        )
+
+
+def _stays(history: History, rank: int, members: Sequence[Heartbeat]) -> bool:
+    """Whether the worker that has this rank lives, and would keep it."""
+    seat = _seat([each.machine for each in members], rank)
+    if seat is None or history.view is None or seat != _seat(history.view.machines, rank):
+        return False
+    return any(x.machine.id == seat[0] and _has_state(x, seat[1]) for x in members)
+
+
+def _seat(machines: Sequence[Machine], rank: int) -> tuple[int, int] | None:
+    """The id of a rank's agent, and its local rank."""
+    for machine in machines:
+        if rank < machine.workers:
+            return machine.id, rank
+        rank -= machine.workers
+    return None
+
+
+def _has_state(heartbeat: Heartbeat, local_rank: int) -> bool:
+    return any(heartbeat.trust[local_rank : local_rank + 1])
 
 
 def check_restore(history: History, policy: Policy, findings: Findings) -> None:

@@ -81,6 +81,7 @@ def _found_state(tally: Tally, history: History) -> StateCheck:
         found.searched,
         kept,
         found.saved,
+        keepers=found.keepers,
     )
 
 

@@ -23,7 +23,7 @@ from samestep.core.errors import DEPARTURE, Exit
 from samestep.core.messages.agents import Action, ExitOrder, Heartbeat
 from samestep.core.shards.placement import holders
 from samestep.protocol.layout import contributors
-from samestep.protocol.leader.carried import is_needed_by_all
+from samestep.protocol.leader.carried import is_needed_by_all, moves_keeper
 from samestep.protocol.leader.recovery import latest_restore, newest_checkpoint
 from samestep.protocol.leader.term import Term
 
@@ -44,6 +44,7 @@ def review(term: Term) -> None:
     holding = {each.machine.id for each in heard if each.holds is not None}
     keeps_state = bool(holding.difference(leaving, term.directive.following))
     keeps_state = keeps_state and not _goes_back_for_heirs(term)
+    keeps_state = keeps_state and not moves_keeper(term.history, roster.policy, leaving)
     if not holding and (is_enough or roster.policy.pool):
         term.saved_for = leaving  # There is nothing to save.
     elif not (is_enough and keeps_state):

@@ -42,11 +42,20 @@ def _about_saved(history: History, names: list[str]) -> str:
     if READ not in history.checks.saved:
         return (
             f"{words}Checkpoints hold such data, but a worker that is replaced while others live "
-            "begins it afresh"
+            f"begins it afresh{_about_keepers(history)}"
         )
     return (
         f"{words}Its step function may read some of that, so each new worker sends the job back "
         "to a checkpoint. To avoid that, keep it in `state`"
+    )
+
+
+def _about_keepers(history: History) -> str:
+    if not (ranks := sorted({*history.checks.keepers.values()})):
+        return ""
+    return (
+        f". Rank {' or '.join(map(str, ranks))} keeps {listed(history.checks.keepers)}, so the job "
+        "goes back to a checkpoint if that rank's worker is lost"
     )
 
 

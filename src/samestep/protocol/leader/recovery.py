@@ -98,7 +98,7 @@ def reason_to_go_back(
     if view.source is StateSource.LIVE:
         if policy.recover is Recover.ORIGIN and least_trust(heartbeats) < Trust.TRUSTED:
             return "a worker was lost during the roll call"
-        if carried.must_go_back(history, policy, view.start, heartbeats, len(view.machines)):
+        if carried.must_go_back(history, policy, view.start, heartbeats, heartbeats):
             return "the last worker with all the program's data was lost during the roll call"
         missed_break = view.start == history.broke_at and _must_break_again(history, heartbeats)
         lost_pass = missed_break or any(heartbeat.loop.rewind for heartbeat in heartbeats)
@@ -264,6 +264,6 @@ def _live_state(
     holders = [heartbeat for heartbeat in answers if heartbeat.holds == live]
     if not shards.are_whole(history, live, heartbeats):
         return -1, []
-    if carried.must_go_back(history, policy, live, holders, len(machines)):
+    if carried.must_go_back(history, policy, live, holders, [heartbeats[x.id] for x in machines]):
         return -1, []
     return live, [heartbeat.machine for heartbeat in holders]

@@ -52,6 +52,7 @@ class Running:
         term.routing_choice.enter_view(view)
         term.pace.fit_counts(term.history.slots, term.routing_choice.sides)
         departures.review(term)
+        self._has_lost_keeper = False
         self._cover.enter_view(view, needs_all=self._needs_all(view.start))
         self._agreement = Agreement(term.history, term.members, later=self._cover.following)
         term.tell_all(self._open(view.start), view)
@@ -86,6 +87,7 @@ class Running:
         # A heartbeat of an older view may be a dead agent's, from before the program was changed.
         if isinstance(message, Heartbeat) and message.view == self._view.number:
             self._monitor.hear(message)
+            self._has_lost_keeper |= self._loses_keeper(message)
             if self._cover.hear(message):
                 self._term.tell_all(replace(self._term.directive, held_back=self._cover.held_back))
             if message.start is not None:
@@ -96,15 +98,24 @@ class Running:
             self._tally.add(vote)
             if isinstance(message, Heartbeat) and self._tally.unlisted.intersection(vote.listers):
                 self._term.port.send(message.machine.id, ListAgain(vote.view, self._tally.step))
-        return (
-            (vote is not None and self._all_voted) or self._may_admit or bool(self._monitor.fault)
-        )
+        is_urgent = self._may_admit or bool(self._monitor.fault) or self._has_lost_keeper
+        return (vote is not None and self._all_voted) or is_urgent
+
+    def _loses_keeper(self, heartbeat: Heartbeat) -> bool:
+        term, view = self._term, self._view
+        if not (term.balances and self._admitting and term.directive.action is Action.RUN):
+            return False
+        had_state = view.source is StateSource.LIVE or heartbeat.step > view.start
+        had_state &= heartbeat.step > term.history.origin
+        return had_state and carried.has_lost_keeper(term.history, term.roster.policy, heartbeat)
 
     def decide(self, *, review: bool) -> Entry | EndOfView | None:
         """With `review`, it also looks for faults. Raises `MustHalt`."""
         term, monitor = self._term, self._monitor
         if self._view.shards and self._view.behind and not self._cover.is_on(term.directive.step):
             return EndOfView("the step needs every rank", planned=True)
+        if self._has_lost_keeper and not monitor.fault:
+            return EndOfView("a worker that collects data outside `state` was lost")
         if self._may_admit and not monitor.fault:
             return self._admit()
         if review:

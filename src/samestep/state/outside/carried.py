@@ -51,6 +51,7 @@ class Carried:
     ) -> None:
         self.names: tuple[str, ...] = ()  # What a checkpoint would hold,
         self.unsaved: tuple[str, ...] = ()  # and what it would lack.
+        self.collected: tuple[str, ...] = ()  # The containers and arrays that only passes use.
         self.lost: dict[str, int] = {}  # What the restore lacked, each up to a step.
         self._values, self._census, self._modules = values, Census(), frozenset(sys.modules)
         self._since, self._chances, self._has_warned = step, 1, False
@@ -140,12 +141,16 @@ class Carried:
             self._unsaved_by_last_save = search.unsaved
         unsaved = search.unsaved | self._unsaved_by_last_save
         self.unsaved = tuple(sorted(unsaved)[:MOST_NAMED])
-        marks = {READ} if self._is_read(search) else set()
+        read = self._read(search)
+        marks = {READ} if read else set()
+        labels = search.collections - read - self._of_body
+        filled = _names(each for each in search.changes if each.label in labels)
+        self.collected = tuple(sorted(filled - unsaved)[:MOST_NAMED])
         self.names = tuple(sorted(_names(search.changes) - unsaved | marks)[:MOST_NAMED])
         return search, set(roots)
 
-    def _is_read(self, search: Search) -> bool:
-        """Marks the changes. Returns whether the step function can reach one that a pass made."""
+    def _read(self, search: Search) -> set[str]:
+        """Marks the changes. Returns those that a pass made and the step function can reach."""
         changes = [each for each in search.changes if not each.is_quiet]
         if self._of_passes is not None:
             self._of_body |= {each.label for each in changes} - self._of_passes
@@ -157,7 +162,7 @@ class Carried:
             self._of_body -= read
         for change in changes:
             change.is_bodys = change.label in self._of_body
-        return bool(read)
+        return read
 
     def _restore(
         self, data: Sequence[bytes | None], rank: int, roots: dict[str, Root], saved: Saved
