@@ -46,7 +46,8 @@ def may_cover(history: History, policy: Policy) -> bool:
     balances = history.start is not None and history.start.balance
     settled = history.trial is None and history.broke_at is None and not history.finished
     settled &= history.view is None or history.view.ahead != history.cursor
-    balances &= not is_needed_by_all(history, policy)
+    # A sharded job goes on only without new machines, for which it would then have to go back.
+    balances &= not (history.sharding and is_needed_by_all(history, policy))
     return balances and settled and history.cursor > 0 and policy.recover is not Recover.ORIGIN
 
 
