@@ -10,4 +10,8 @@ the one part that both computed, so they shared the rest, and both got a mixture
 **What is left.** A difference that no digest of the function sees: in a file, a library, a GPU's tensor, or beyond the first 256 items of a list or an array. Only computing every part on every rank could prove that two
 functions are equal, and that is a call without a name.
 
+**Why no mechanism mends that.** Let one rank's function differ from the others' in one part alone, by a byte of a file or of a library's memory. If another rank computes that part, the job runs
+exactly as it would with equal functions, so nothing can tell the two apart. Which part it is cannot be known, so each rank would have to compute all. A larger digest only moves the border.
+The manual therefore has it as the contract of `name`.
+
 **Tests.** `test_two_functions_that_differ_only_in_later_parts_are_stopped` was the expected failure. `test_two_functions_that_differ_only_in_a_file_are_not_mixed` is one for the rest.

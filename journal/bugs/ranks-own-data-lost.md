@@ -1,18 +1,20 @@
-# Data that only one rank carries is lost with its worker (open)
+# Data that only one rank carries is lost with its worker (fixed in part)
 
 **How it shows.** One rank collects rows, and writes them after the loop. Its worker is replaced while others live, or the job resumes without that rank.
 The job exits 0, and the file lacks rows. 0.4.0 lost them at the kill too, but a later resume replayed the job or was refused.
 
 **Cause.** A new worker gets only the state, and a checkpoint gives each rank only its own data.
 
-**Why it is open.** Going back to a checkpoint would mend the kill, and cost every program with a list of losses a replay at each fault. Nothing says which
-rank should get a departed one's rows.
+**Fix.** [The lowest rank that fills a container or an array is its keeper](../keepers.md). Its loss sends the job back to a checkpoint, and a size without it is refused by name.
+
+**What is left.** A replaced worker still begins afresh a plain number, and a list that a lower rank fills too, even with other rows. So does a keeper in a job with data that cannot be saved,
+or before a search has named its data. A replay at every fault would mend these, so they are a choice of cost, and not impossible.
 
 **Mended beside it.** A job of one that resumed on more workers gave each a copy of the rows that its step function had collected. Such a list now stays with its rank.
 
-**Test.** `test_no_job_ends_without_the_rows_that_a_rank_has_collected` is expected to fail.
+**Tests.** `tests/interface/test_keepers.py`, in which `test_what_no_keeper_holds_outlasts_a_kill` is expected to fail.
 
-## Ways that were weighed, and not built
+## Ways that were weighed first
 
 Such data can reach three things. Through the step function, the job goes back to a checkpoint. Through a pass, the ranks' states part and the job stops. What is left is the
 program's own output, and there a list that is only printed looks just like one that is the job's product.
@@ -24,4 +26,4 @@ program's own output, and there a list that is only printed looks just like one 
 | Refuse at the loop's end | Every script that plots its losses would fail after its last step |
 | Give a departed rank's rows to another | For `rank == world_size - 1` they belong before the new last rank's, and for rows by record they belong anywhere. The data does not say which |
 
-So a shrink needs a statement by the user, such as a name for what the job must not lose. `state` and `job.on_metrics` are such statements. A kill alone can be mended, at the price above.
+So a shrink needs a statement by the user, such as a name for what the job must not lose. `state` and `job.on_metrics` are such statements. The first way was then built, with a refusal for the shrink.

@@ -32,5 +32,5 @@ at once gives 131: `test_a_worker_that_is_replaced_between_two_searches_has_the_
 Going back when the leader first hears of the data was dropped unbuilt, since steps may have been committed with wrong bits by then. A first version withheld every
 copy, and looped for ever: a small job's checkpoint is such a copy too.
 
-**Limits.** [The donor may lack the change](donor-lacks-the-change.md). Data that the step function changed before the first pass
-counts as its own cache from then on. Reach is still judged by names, so a meter that the step function can reach turns covering off, whether or not it acts.
+**Limits.** [The donor may lack the change](donor-lacks-the-change.md). Reach is judged by names, so a meter that the step function can reach costs each new worker a replay,
+whether or not it acts. [A watch on each pass](../watching-the-pass.md) came later, and turned covering on again.

@@ -42,14 +42,10 @@ def test_rank_0_ends_with_every_loss_though_it_is_killed(shell, who, balance, ma
 def test_a_logging_script_goes_on_without_its_first_machine(shell, how, balance):
     loop = f"""
         if job.rank == 0: rows.append(n)
-        if (n, job.rank) == (7, 0) and once("left"): os.kill(agent(), signal.{how})
-        if n > 6 and job.world_size == 3: time.sleep(0.5)
+        if (n, job.rank) == (7, 0) and once("left"): os.kill(os.getppid(), signal.{how})
+        time.sleep(0.05)
     """
-    before = """
-        rows = []
-        agent = lambda: int(open(f"/proc/{os.getppid()}/stat").read().rpartition(")")[2].split()[1])
-    """
-    write(shell, before=before, loop=loop, after="print(rows)", steps=30)
+    write(shell, before="rows = []", loop=loop, after="print(rows)", steps=30)
     edit(shell, "state=state", f"state=state, balance={balance}")
     done = run(shell, "--machines", 3, "--min-machines", 2, workers=1)
     assert f"[rank 0] {[*range(30)]}" in done.out and result(done) == 30
@@ -65,3 +61,9 @@ def test_what_no_keeper_holds_outlasts_a_kill(shell, case):
     after = f"print({'total' if case == 'a number' else 'rows'})"
     write(shell, before="rows, total = [], 0", loop=loop, after=after)
     assert f"[rank {rank}] {whole}" in run(shell, workers=3).out
+
+
+def test_a_number_that_only_rank_0_keeps_outlasts_its_kill(shell):
+    loop = "if job.rank == 0: best = min(best, abs(n - 3))\nif (n, job.rank) == (7, 0): die_once()"
+    write(shell, before="best = 99", loop=loop, after="print('best', best)")
+    assert "[rank 0] best 0" in run(shell, workers=3).out

@@ -257,6 +257,7 @@ class StateCheck(Record, frozen=True):
     unmatched: bool = False  # One process alone stands behind it. See `protocol.matching`.
     alone: bool = False  # Only one worker took part.
     # Each container or array of `saved` that passes fill, with the lowest rank whose passes do.
+    # Rank 0 also keeps any other data that it has and some rank lacks.
     keepers: dict[str, int] = {}
 
 

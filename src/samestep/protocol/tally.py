@@ -191,6 +191,7 @@ class Tally:
         if key := _differing(ours.work, theirs.work):
             self.dispute = f"{describe_difference(key)} {between('work')}"
         self._ranks = ranks | self._ranks
+        numbers = sorted({*ours.numbers, *theirs.numbers})[:MOST_NAMED]
         self.findings = Findings(
             ours.state or theirs.state,
             ours.nans or theirs.nans,
@@ -210,7 +211,8 @@ class Tally:
             modes_set=ours.modes_set or theirs.modes_set,
             layout=ours.layout or theirs.layout,
             saved=tuple(sorted({*ours.saved, *theirs.saved})[:MOST_NAMED]),
-            keepers=_lowest(ours.keepers, theirs.keepers),
+            keepers=_lowest(ours.keepers, theirs.keepers) | _of_rank_0_alone(ours, theirs),
+            numbers={x: ours.numbers.get(x) or bool(theirs.numbers.get(x)) for x in numbers},
             lost=dict(sorted([*ours.lost.items(), *theirs.lost.items()])),
         )
 
@@ -218,6 +220,14 @@ class Tally:
 def _lowest(ours: dict[str, int], theirs: dict[str, int]) -> dict[str, int]:
     names = sorted({*ours, *theirs})[:MOST_NAMED]
     return {name: min(each[name] for each in (ours, theirs) if name in each) for name in names}
+
+
+def _of_rank_0_alone(ours: Findings, theirs: Findings) -> dict[str, int]:
+    """A number has a keeper only if some rank lacks it, since most scripts count on every rank."""
+    if not (ours.state and theirs.state):
+        return {}
+    lacked = {*ours.numbers.keys() ^ theirs.numbers.keys(), *ours.keepers, *theirs.keepers}
+    return {x: 0 for x in sorted(lacked) if ours.numbers.get(x) or theirs.numbers.get(x)}
 
 
 def compare_passes(

@@ -42,6 +42,12 @@ def end_program(error: BaseException | None) -> None:
     _fail(None)  # The job has ended, and the agent prints why, once.
 
 
+def go_back_a_step() -> NoReturn:
+    """None of the program's code runs any more, since a `finally` may save the state too."""
+    session().tell(PassFailed())
+    _fail(Crashing(NEEDS_A_STEP, None))
+
+
 def _crash_report(error: BaseException) -> Crashing:
     if isinstance(error, Stopped):
         return Crashing(error.reason, Exit.STOPPED)

@@ -18,11 +18,13 @@ from samestep.data.manifest import Manifest
 from samestep.data.overlap import overlaps
 from samestep.data.phases import PhaseList, Phases, as_manifest, as_phases
 from samestep.device import cuda
+from samestep.state.outside.relative import may_skip_loop
 from samestep.state.setup import plain_values, setup_digests
 from samestep.state.state import State
 from samestep.transport.memory import check_mappings
 from samestep.worker.body.run import BodyRun
 from samestep.worker.delivery import Callback
+from samestep.worker.ending import go_back_a_step
 from samestep.worker.evaluation import Evaluator, Function
 from samestep.worker.leaving.loop_end import LoopEnd
 from samestep.worker.loop import Loop
@@ -132,14 +134,20 @@ class Job:
         self._feed = feed = Feed(corpus, order, reading.skips, start.limit)
         self.id = f"{admit.job:016x}"
         """The job's id, as `samestep status` shows it. A resume keeps it, but a fork does not."""
-        self.first_step = admit.step
-        """The step at which this process's loop begins."""
+        self._first_step = admit.step
         self.restarted = admit.step > 0 or admit.replayed
         """Whether the job had committed steps before this process joined it."""
         program = digest_of((start.command, sorted(own_files().reached.items())))
         self._evaluator = Evaluator(link, state, order.seed, program=program)
         self._loop = Loop(link, admit, order, feed, state, self._evaluator, start, snapshot)
         self._end = LoopEnd(link, self._loop)
+
+    @property
+    def first_step(self) -> int:
+        """The step at which this process's loop begins."""
+        if self._loop.lacks_last_state and may_skip_loop():
+            go_back_a_step()  # Or its code after the loop would export the first weights.
+        return self._first_step
 
     @property
     def rank(self) -> int:

@@ -110,6 +110,11 @@ class Loop:
         link.weights.require_saved(self._state.values)
         self._sharded = link
 
+    @property
+    def lacks_last_state(self) -> bool:
+        """Whether no step is left, and the program has yet to see more than the first state."""
+        return self._snapshot is not None and self._step == self._limit and bool(self._state.values)
+
     def arrive(self) -> None:
         """Brings the state to the loop's first step. Call it when the program asks for that step.
 

@@ -222,4 +222,5 @@ class SelfCheck:
             saved_modes=self._state.modes.after_pass if layers else (),
             searched=self._searched,
             keepers=dict.fromkeys(self._carried.collected, self._rank) if self._carried else {},
+            numbers=dict.fromkeys(self._carried.numbers, not self._rank) if self._carried else {},
         )

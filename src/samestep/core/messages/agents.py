@@ -227,6 +227,8 @@ class Findings(Record, frozen=True):
     # Digests of the weights of its `Sharded`. They are compared at every step, and not recorded.
     weights: dict[str, int] = field(default_factory=dict)
     keepers: dict[str, int] = field(default_factory=dict)  # See `StateCheck`.
+    # The other data that passes change, each with whether rank 0's do.
+    numbers: dict[str, bool] = field(default_factory=dict)
 
     def with_work(self, digests: dict[str, int]) -> "Findings":
         """A new worker may have built another first state, so a proof compares what came of it."""

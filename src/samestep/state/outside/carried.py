@@ -51,7 +51,8 @@ class Carried:
     ) -> None:
         self.names: tuple[str, ...] = ()  # What a checkpoint would hold,
         self.unsaved: tuple[str, ...] = ()  # and what it would lack.
-        self.collected: tuple[str, ...] = ()  # The containers and arrays that only passes use.
+        self.collected: tuple[str, ...] = ()  # The containers and arrays that only passes use,
+        self.numbers: tuple[str, ...] = ()  # and the other data.
         self.lost: dict[str, int] = {}  # What the restore lacked, each up to a step.
         self._values, self._census, self._modules = values, Census(), frozenset(sys.modules)
         self._since, self._chances, self._has_warned = step, 1, False
@@ -143,9 +144,10 @@ class Carried:
         self.unsaved = tuple(sorted(unsaved)[:MOST_NAMED])
         read = self._read(search)
         marks = {READ} if read else set()
-        labels = search.collections - read - self._of_body
-        filled = _names(each for each in search.changes if each.label in labels)
+        of_passes = [x for x in search.changes if not (x.is_bodys or x.label in read)]
+        filled = _names(each for each in of_passes if each.label in search.collections)
         self.collected = tuple(sorted(filled - unsaved)[:MOST_NAMED])
+        self.numbers = tuple(sorted(_names(of_passes) - filled - unsaved)[:MOST_NAMED])
         self.names = tuple(sorted(_names(search.changes) - unsaved | marks)[:MOST_NAMED])
         return search, set(roots)
 
