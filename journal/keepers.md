@@ -5,6 +5,7 @@ every rank keeps and rank 0 writes. [The bug](bugs/ranks-own-data-lost.md) weigh
 
 **Decision.** For each container or array that passes change, the *keeper* is the lowest rank whose passes do. Votes merge that by a minimum, and each recorded check
 of the state has it. A view keeps live workers only if every keeper's worker lives and keeps its rank. Otherwise the job goes back to a checkpoint, which gives each rank its own data.
+A script that was tried afterwards kept its best loss on rank 0 alone, and ended with 5 for 0. So rank 0 also keeps any other data that it has and some rank lacks.
 
 | Event | Outcome |
 | --- | --- |
@@ -17,7 +18,7 @@ of the state has it. A view keeps live workers only if every keeper's worker liv
 | Other option | Why not |
 | --- | --- |
 | Every rank that has carried data is a keeper | It is the only rule that keeps each rank's own rows. Each fault and each newcomer would cost any script with a list of losses a replay |
-| Numbers have keepers too | It is sound, and is one condition less in `changes.py`. Nearly every script has a counter or a running mean, so nearly every loss of rank 0 would be a replay. That was not measured, and the case stays open |
+| Every number has a keeper too | It is sound, and simpler. But nearly every script has a counter or a running mean, so nearly every loss of rank 0 would be a replay. That was not measured, and the case stays open |
 | Copy the donor's list | Names do not show that two ranks' lists are equal, and only a checkpoint's search digests them |
 
 A job that also has data which no checkpoint holds has no keepers, since going back would lose that. Under `balance` a new worker needs no view, so there the leader

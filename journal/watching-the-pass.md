@@ -17,7 +17,8 @@ timer or a scratch object costs one search and marks nothing. A reader that has 
 The finding goes into the next commit, also where a large state is not compared at that step. So the ledger has it one step after the change.
 That let a special case go: a job with `state=None` now goes back too, since a change that the ledger lacks is one of the last pass.
 
-**Cost.** COST
+**Cost.** Both readings of a pass took 24 µs of processor time for a NumPy function with two arrays of data, and 13 µs for a torch model of 48 blocks. Making the list took 2 and 37 ms.
+These are single runs on a busy host, and no whole job was timed.
 A meter that the step function adds to and a pass resets now counts as read, so each new worker costs that job a replay.
 
 **Limits.** What lies beyond those 32 containers or 256 items, or in an object that the function made after the list, is left to the periodic search as before.
