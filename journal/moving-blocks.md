@@ -72,6 +72,14 @@ machine had more than four peers.
 On 32 idle cores, 1 GiB reached 8 machines over links of 2,400 Mbit/s in 1.72, 1.70 and 1.68 copies' time. In turn with those, 32862d7 took 7.31, 6.70 and 6.64.
 The busiest machine sent 1.00 copies, for 4.01. So the goal of 1.3 is missed at that rate, and not through bytes. The other 2.5 s were not broken down.
 
+## The four faults now
+
+| Case | State |
+| --- | --- |
+| `balance-waits-for-big-state` | Holds. Results are kept in turns, so the job goes on while the new worker catches up |
+| `resume-reads-once-a-machine` | Holds. The machines share the reading |
+| `state-copy-starts-over`, `state-spreads-hop-by-hop` | They pass, but only because their states are seeded and do not travel. `tests/promises/spread.py` covers unseeded ones |
+
 ## What is missed
 
 - **1.3 copies** was reached on real processes only with two machines.
