@@ -93,7 +93,7 @@ def test_a_new_leader_starts_over(shell, naming):
         ("state", "changed the state's key 'weights'"),
         ("shape", "key 'extra' of the evaluation is float64[5] in one part and float64[3]"),
         ("size", "pass the limit of 262,144 bytes"),
-        ("body", "not in a body"),
+        ("body", "not in a step function"),
     ],
 )
 @named_or_not

@@ -176,7 +176,9 @@ class Job:
         prepare: Prepare | None = None,
         preparers: int = PREPARERS,
     ) -> Iterator[tuple[Step, Value]]:
-        """Yields each committed step with what `body` returned. `body` must not change `state`.
+        """Yields each committed step with what the step function, `body`, returned.
+
+        That function may run more than once for a step, so it must not change `state`.
 
         `prepare(part)` runs ahead for coming parts, in `preparers` processes for each worker, and
         what it returns is `part.prepared`. It must depend on the part alone.
@@ -201,7 +203,7 @@ class Job:
     ) -> Iterator[tuple[Step, dict[str, Any]]]:
         """Yields each committed step with the sums, by key, of what `function` returned.
 
-        It is called once for each slot that has records. `prepare` is as in `steps`.
+        This step function is called for each slot that has records. `prepare` is as in `steps`.
         """
         self._loop.self_check.expect_loop(function, self.world_size)
         return self._loop.steps(
@@ -227,15 +229,17 @@ class Job:
         """The sums, by key, of what `function` returns for each `batch` records of `manifest`.
 
         Each record counts once, and the bits are the same at any world size. Ranks that pass the
-        same `name` share the work. Without a name, each rank that calls makes the whole pass
-        itself. The sums are stored, so a replay gets them back. It may take any time as long as
+        same `name` share the work. Without a name, each rank that calls goes through all the
+        data. The sums are stored, so a replay gets them back. It may take any time as long as
         its parts keep ending, and no digest includes the sums.
 
         If `function` reads other values on another rank, that rank computes all parts too. It
         must get the same bits, but for the keys in `varying`, such as a timing.
         """
         if self._session.in_body:
-            raise UsageError("evaluate belongs in the loop or after it, not in a body or function")
+            raise UsageError(
+                "evaluate belongs in the loop or after it, not in a step function or a callback"
+            )
         corpus = as_manifest(manifest)
         self._session.in_body = True
         try:

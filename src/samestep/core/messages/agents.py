@@ -3,7 +3,7 @@
 Whatever belongs to an attempt names its (view, step). Anything sent to or by the leader may be lost
 or repeated: each heartbeat and its reply repeat all that matters.
 
-A machine's place is its index in the view. A pass is one run of the body of the program's loop.
+A machine's place is its index in the view. A pass is one run of the code in the program's loop.
 """
 
 from enum import IntEnum
