@@ -64,7 +64,9 @@ def test_the_replay_beside_a_lone_survivor_rebuilds_such_an_optimizer(make, faul
 @slow
 def test_a_body_that_changes_the_state(make):
     job = make(machines=2, program={"flaw": "impure", "flaw_step": 0})
-    status = job.start().ends(Exit.NOT_REPRODUCIBLE, "the body changed the state's key 'weights'")
+    status = job.start().ends(
+        Exit.NOT_REPRODUCIBLE, "the step function changed the state's key 'weights'"
+    )
     assert status.committed_steps == 0
 
 

@@ -29,7 +29,7 @@ def case(mistake, code, words, *, slow=True):
         case("root", 3, "key 'news (broadcast from slot 3)' came from rank 2, but not"),
         case("leaves", 3, "rank 2 left the loop"),
         case("twice", 2, "slot 2 contributed key 'g/grad' twice"),
-        case("impure", 4, "the body changed the state's key 'weights'"),
+        case("impure", 4, "the step function changed the state's key 'weights'"),
         case("drift", 4, "differs between rank 2 and rank 3", slow=False),
     ],
 )

@@ -291,8 +291,8 @@ class Loop:
             if self._sharded:
                 self._sharded.weights.require_saved(self._state.values)
             self_check.look_outside(surely=thorough or go.save)
-            why = "A body may run twice"
-            now = self_check.require_unchanged("the body", why) if thorough else self_check.look()
+            who, why = "the step function", "It may run twice"
+            now = self_check.require_unchanged(who, why) if thorough else self_check.look()
         busy_s = time.perf_counter() - self._resumed_at - session.waited_s
 
         def computed() -> bool:
