@@ -107,6 +107,17 @@ class Shell:
 
         return self.until(met)
 
+    def await_copies(self, path):
+        """Waits until every launch has copied this module, which its first template does."""
+
+        def all_have_it():
+            with suppress(OSError):
+                links = (x for pid in self.processes() for x in Path(f"/proc/{pid}/fd").iterdir())
+                logs = [x for x in links if os.path.realpath(x).startswith("/memfd:sources")]
+                return logs and all(bytes(path) in log.read_bytes() for log in logs)
+
+        self.until(all_have_it)
+
     def committed_steps(self):
         return Target.of_run(self.folder / "run").status().committed_steps
 

@@ -231,13 +231,19 @@ class Cluster:
         return next(each.address for each in self.status().agents if each.pid == pid)
 
     def reviewed(self):
-        """While a rank is held, waits until the leader has had seconds to hear every agent."""
+        """While a rank is held, waits until the leader has had seconds to hear every agent.
+
+        Spares that it wants have then started the program, unless a trap is set to prevent that.
+        """
 
         def waited_s(status):
             return int(match[1]) if (match := re.search(r"for (\d+) s", status.waiting_for)) else 0
 
         first = waited_s(self.status(waited_s))
-        self.status(lambda status: abs(waited_s(status) - first) >= 3)
+        last = self.status(lambda status: abs(waited_s(status) - first) >= 3)
+        if any(x.starting for x in last.agents) and not any(self.folder.glob("traps/starting.*")):
+            self.status(lambda status: not any(each.starting for each in status.agents))
+            self.reviewed()
 
     @staticmethod
     def all_vote(status):

@@ -93,6 +93,7 @@ def test_a_spare_does_not_run_a_module_that_was_edited_before_it_was_called(shel
     options = "--coordinators", 1, "--spares", 1, "--machine-timeout", 2
     job = Launch(shell, 3, *options, "job.py", *shell.endless[1:])
     before = shell.status_when(lambda s: s.committed_steps > 5 and len(s.agents) == 3, job.target)
+    shell.await_copies(shell.folder / "settings.py")
     (shell.folder / "settings.py").write_text("open('edit ran', 'w')")
     silent = [agent.pid for agent in before.agents if not agent.spare][-1]
     os.kill(silent, signal.SIGSTOP)

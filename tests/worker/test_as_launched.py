@@ -125,6 +125,8 @@ def test_a_lone_spare_runs_the_files_of_its_launch(shell, how, code):
         return len(agents) == 3 and next(each for each in agents if not each["spare"])
 
     lost = hosts.pop(int(Path(shell.until(member)["home"]).parent.name[1:]))
+    if not code:
+        shell.await_copies(file)
     put(file, 2)
     lost.signal(signal.SIGKILL)
     lost.process.wait()

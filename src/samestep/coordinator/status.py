@@ -123,6 +123,7 @@ def live(leader: Leader, *, with_workers: bool) -> Status:
                 it.workers,
                 spare=id_ not in placed,
                 leaving=heartbeat.notice_s is not None,
+                starting=id_ in leader.term.invitations.open and not heartbeat.activity.joining,
             )
         )
     for machine in machines if with_workers else ():

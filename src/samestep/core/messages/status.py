@@ -35,6 +35,7 @@ class AgentStatus(Struct):
     workers: int
     spare: bool
     leaving: bool = False  # It has had notice.
+    starting: bool = False  # It is a spare that gets a place once its workers have called `join`.
 
 
 class WorkerStatus(Struct):
