@@ -138,3 +138,22 @@ See `leaving-with-notice.md`.
 | --- | --- |
 | The referee of the simulator's `seats` | It forbade any term of an ended set that lacks the change. A paused candidate may win an earlier term, which commits nothing (seed 145). It now forbids later terms, and its planted bug is still caught |
 | `test_ledger_files.py`, `test_large_steps.py`, `test_other_users.py` | They pass `Seats.of(...)` where they passed a list, and assert the same |
+
+## Spares that start slowly
+
+Each of these failed once on a loaded host, and fails every time if the spare's template sleeps for 6 to 8 s first. With that sleep they now pass. No assertion has changed.
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| `test_the_job_shrinks_to_its_minimum_and_grows_back`, and all users of `Cluster.reviewed` | The job grows only once the spare has called `join`, for which the test allowed 3 s. The job then finished on two machines | `reviewed` also waits until `status` shows no spare as `starting` |
+| `test_a_spare_does_not_run_a_module_that_was_edited_before_it_was_called`, `test_a_lone_spare_runs_the_files_of_its_launch` | An agent is heard before its template has copied the modules. The test's edit came in between, so it counted as part of that launch, and the spare was turned away | They wait for the copies |
+
+## An independent check of the changes for pools, notices and seats
+
+| Change | Verdict |
+| --- | --- |
+| `Job.left` | Sound. It excuses one reason, and only where the program or a fault gives other bits |
+| The referee of `seats` | Sound. Only terms after the one that chose a change must carry it. A commit in an earlier term would still fail the checks of the ledger |
+| `Seats.of(...)`, the Kubernetes test's set-up, `take_notice` in the simulator | No assertion differs |
+| `test_a_stopping_host_whose_spare_has_stopped_does_not_wait_for_a_leader` | As strict. The host now has no leader from the start |
+| `test_sigterm_on_a_host_that_reaches_only_the_followers_stops_the_job` | As strict for a member. It no longer has a spare that is cut off from the leader, whose signal now stops nothing |

@@ -23,7 +23,7 @@ No clock has a part in this. The time-out only decides when to try.
 | Write a checkpoint | It can. The file is named by its step and digest, and counts only if the history names it |
 | Report a good stop or finish | That is recorded only once the folder has every commit |
 | Talk to the new set | Each set has other ports than the 19 before it. A launcher ends its processes when it sees a later claim |
-| Keep the lock | The new set's first machine deletes the lock and the lease. It first refuses a folder that another job holds |
+| Keep the lock | The new set's first machine deletes the lock and the lease. It first refuses a folder that another job holds, which it tells by a mark in the holder's name |
 
 ## Promise 8
 
@@ -49,6 +49,7 @@ A stop has no coordinators left to hear `resume`, so that command leaves a file 
 
 `python -m tests.simulation sets` runs the product's own `form` and `Archive` on a store in memory, and pauses machines between any two requests. Every machine there takes the last set for dead at once.
 Five planted faults fail it. It has no agents or consensus, and its listings are atomic. `tests/faults/test_pool_coordinators.py` has simultaneous starts, a paused set that wakes, and the loss of all, on real processes.
+`test_pool_meetings.py` adds partitions, a store that hangs, and a job that goes to `run`, to a fork and back.
 
 ## What is left
 

@@ -15,6 +15,8 @@ _HOOKS = {
     "bits": "import numpy.random as it; draw = it.random; it.random = lambda: draw() + 1e-3",
     "crash": "import numpy.random as it; it.random = lambda: 1 / 0",
     "memory": "import numpy.random as it, os; it.random = lambda: os.kill(os.getpid(), 9)",
+    "later": "import numpy.random as it, os; draw = it.random\n"
+    "it.random = lambda: os.kill(os.getpid(), 9) if os.path.exists('short') else draw()",
 }
 
 

@@ -130,7 +130,8 @@ class SharedFolder:
     def tenancy(self, folder: Location) -> Tenancy:
         if folder not in self._tenancies:
             now, before, *_ = self._seats.lists
-            self._tenancies.setdefault(folder, Tenancy(folder, now, self.own)).rename(before, now)
+            new = Tenancy(folder, now, self.own, of_a_pool=self.own_set is not None)
+            self._tenancies.setdefault(folder, new).rename(before, now)
         return self._tenancies[folder]
 
     def seated(self, seats: Seats) -> None:

@@ -42,6 +42,7 @@ NO_OPEN_RUN = "no run is open, so give `samestep resume` before starting agents.
 NOTICE_S = 30.0  # How long a machine is taken to have left after SIGTERM.
 DEPARTURE = "this machine has left the job, as it was asked to"
 TURNED_AWAY = "the job has turned this machine away, and goes on without it: "
+SHORT_OF_MEMORY = "The machine may have too little memory."
 UNWELCOME = 81  # A launcher's agent then exits with this, since the job has not ended with 2.
 DISMISSAL = "the job was resized, and this machine left it"
 DISMISSED = 80

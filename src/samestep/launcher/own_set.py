@@ -33,11 +33,10 @@ from samestep.storage.claims import FolderClaim
 from samestep.storage.ledger import retire
 from samestep.storage.pool_sets import Latest, Sign
 from samestep.storage.run_files import Note
-from samestep.storage.tenancy import require_vacant
+from samestep.storage.tenancy import require_no_other_job
 from samestep.system.event_loop import on_a_thread
 from samestep.system.paths import Location
 from samestep.transport import handshake
-from samestep.transport.tcp import split_address
 
 log = logging.getLogger(__name__)
 
@@ -50,7 +49,10 @@ _SET_IS_GONE = RunResult(Exit.UNAVAILABLE, "the pool's coordinators are gone")
 
 
 class Watch:
-    """Counts only the time in which it has seen the folder, so an outage deposes nobody."""
+    """Counts only the time in which the folder could be read and written.
+
+    So an outage deposes nobody.
+    """
 
     def __init__(self, shared: Location, timeout_s: float) -> None:
         self.every_s, self._limit_s = timeout_s / _LOOKS_A_TIMEOUT, _VACANT_TIMEOUTS * timeout_s
@@ -68,7 +70,8 @@ class Watch:
         """It may block. Raises `DataError`."""
         still_s, self._still_s = self._still_s, 0.0
         before, self.seen = self.seen, pool_sets.latest(self.shared)
-        if self.seen == before and not is_led:
+        if self.seen == before and before.claimed and not is_led:
+            pool_sets.require_writable(self.shared)
             self._still_s = still_s + min(time.monotonic() - self._looked_at, 2 * self.every_s)
         self._looked_at = time.monotonic()
 
@@ -115,7 +118,8 @@ def _find_set(
         first = port + _PORTS_A_SET * ((number - 1) % _ROUNDS)
         listed = Seats.of(f"{commands.host}:{first + seat}" for seat in range(seats))
         own = Sign(number, secrets.token_hex(8), listed, handshake.PROTOCOL)
-        if not (_is_free(watch) and pool_sets.form(shared, own)):
+        require_no_other_job(shared)
+        if not pool_sets.form(shared, own):
             return None
         log.warning("this host begins set %d of the pool's coordinators", number)
         _enter(home, own)
@@ -130,26 +134,6 @@ def _find_set(
             return None
         _enter(home, sign)
     return sign
-
-
-def _is_free(watch: Watch) -> bool:
-    """Raises `UsageError` if a job that is not this pool is running in the folder."""
-    sign, claimed = watch.seen.sign, watch.seen.claimed
-    ports = {split_address(each)[1] for each in sign.seats.addresses} if sign else set()
-    try:
-        require_vacant(watch.shared, lambda at: bool(claimed) and _is_near(at, ports))
-    except UsageError:
-        if pool_sets.latest(watch.shared).claimed == claimed:
-            raise
-        return False
-    return True
-
-
-def _is_near(address: str, ports: set[int]) -> bool:
-    """Whether it may be a seat of one of the pool's sets, of which the last has these ports."""
-    port = address.rpartition(":")[2]
-    near = (abs(int(port) - each) < _PORTS_A_SET * _ROUNDS for each in ports)
-    return not ports or (port.isdecimal() and any(near))
 
 
 def _enter(home: RunFolder, sign: Sign) -> None:

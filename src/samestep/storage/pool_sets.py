@@ -4,6 +4,7 @@
     history/setN.entries-  that set's copy of the history, which begins with all that was there
     history/setN.formed    from now on that copy is the history
     samestep.set-N         where the set is, rewritten for as long as it has a leader
+    samestep.probe         written by machines that see no such change, to rule out the folder
     samestep.resume-H      the halt with the digest H is not to keep the pool down
 
 A set counts an entry as saved only if it finds no later claim after writing it, and a machine
@@ -88,6 +89,12 @@ def show(folder: Location, sign: Sign) -> None:
     content = msgspec.json.encode(msgspec.structs.replace(sign, beat=secrets.token_hex(8)))
     with trying_to(f"write to {folder}"):
         write_durably(folder / f"{_OWN}-{sign.number}", content)
+
+
+def require_writable(folder: Location) -> None:
+    """A set cannot show itself in a folder that is full."""
+    with trying_to(f"write to {folder}"):
+        write_durably(folder / "samestep.probe", b"probe\n")
 
 
 def last_halt(folder: Location) -> tuple[Halt | None, bool]:

@@ -13,7 +13,7 @@ import secrets
 import struct
 import threading
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -30,6 +30,7 @@ RENEW_S = 2.0
 _LEASE_S = 5 * RENEW_S  # A lease that stays unchanged for so long is a dead job's.
 _PATIENCE_S = 3.0  # A killed job takes a moment to release its lock.
 _LOCK, _LEASE = "samestep.lock", "samestep.lease"
+_OF_A_POOL = b" of a pool"  # It ends the name of a pool's own coordinators, which may be evicted.
 _FLOCK = struct.Struct("hhqqi0q")  # The kernel's `struct flock`.
 _ENOTSUPP = 524  # The kernel's own, which some parallel file systems let through.
 _NO_LOCKS = errno.ENOSYS, errno.ENOLCK, errno.ENOTSUP, errno.EINVAL, _ENOTSUPP
@@ -48,22 +49,24 @@ def tenants(folder: Location) -> list[str]:
 
     No coordinator may call this, since closing the file would release its own lock.
     """
+    return [] if (name := _holder(folder)) is None else _spelled(name).split(",")
+
+
+def _holder(folder: Location) -> bytes | None:
     with trying_to(f"read {folder}"), suppress(FileNotFoundError):
-        return (
-            (folder / _LEASE).read_bytes().partition(b"\n")[0].decode(errors="replace").split(",")
-        )
+        return (folder / _LEASE).read_bytes().partition(b"\n")[0]
     if isinstance(folder, Path):
         with suppress(OSError), (folder / _LOCK).open("rb") as lock:
             asked = _FLOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
             if _FLOCK.unpack(fcntl.fcntl(lock, fcntl.F_GETLK, asked))[0] != fcntl.F_UNLCK:
-                return lock.read().decode(errors="replace").split(",")
-    return []
+                return lock.read()
+    return None
 
 
-def require_vacant(folder: Location, is_own: Callable[[str], bool]) -> None:
-    """Raises `UsageError` if a live job holds it whose coordinators are not `is_own`."""
-    if not all(map(is_own, found := tenants(folder))):
-        Tenancy(folder, ()).require_lapse(found)
+def require_no_other_job(folder: Location) -> None:
+    """Raises `UsageError` if a live job holds it whose coordinators are not a pool's own."""
+    if (name := _holder(folder)) and not name.endswith(_OF_A_POOL):
+        Tenancy(folder, ()).require_lapse(name)
 
 
 def evict(folder: Location) -> None:
@@ -72,17 +75,24 @@ def evict(folder: Location) -> None:
         (folder / name).unlink(missing_ok=True)
 
 
-def _name(coordinators: Iterable[str]) -> bytes:
-    return ",".join(sorted(coordinators)).encode()
+def _spelled(name: bytes) -> str:
+    return name.removesuffix(_OF_A_POOL).decode(errors="replace")
 
 
 class Tenancy:
     """Any thread may call its methods."""
 
-    def __init__(self, folder: Location, coordinators: Iterable[str], own: Path = Path()) -> None:
+    def __init__(
+        self,
+        folder: Location,
+        coordinators: Iterable[str],
+        own: Path = Path(),
+        *,
+        of_a_pool: bool = False,
+    ) -> None:
         """`own` is the folder of this coordinator's ledger."""
-        self._own = own
-        self._folder, self._ours = folder, _name(coordinators)
+        self._own, self._kind = own, _OF_A_POOL * of_a_pool
+        self._folder, self._ours = folder, self._name(coordinators)
         self._names = {self._ours}  # Also those of the job's earlier sets of coordinators.
         self._signed = self._ours
         self._lock_file: int | None = None
@@ -101,16 +111,16 @@ class Tenancy:
 
     def rename(self, before: Sequence[str], now: Sequence[str]) -> None:
         """A seat has changed hands. It does not block, and the folder is told by the next hold."""
-        self._names |= {_name(before), _name(now)}
-        self._ours = _name(now)
+        self._names |= {self._name(before), self._name(now)}
+        self._ours = self._name(now)
 
-    def require_lapse(self, holders: list[str]) -> None:
+    def require_lapse(self, holder: bytes) -> None:
         """Raises `UsageError` unless all that they have left is a lease that nobody renews."""
         with trying_to(f"read {self._folder}"):
             if lease := self._lease():
                 self._has_lapsed(lease)
             elif tenants(self._folder):
-                raise self._in_use(_name(holders))
+                raise self._in_use(holder)
 
     def lock_soon(self) -> None:
         """Shares the leader's lock, if that can be had, so that a change of leader keeps it."""
@@ -136,6 +146,9 @@ class Tenancy:
             thread = threading.Thread(target=remove, daemon=True)
             thread.start()
             thread.join(_PATIENCE_S)
+
+    def _name(self, coordinators: Iterable[str]) -> bytes:
+        return ",".join(sorted(coordinators)).encode() + self._kind
 
     def _lock(self, patience_s: float) -> bool:
         """Returns False if there are no locks."""
@@ -258,6 +271,6 @@ class Tenancy:
     def _in_use(self, theirs: bytes, advice: str = "") -> UsageError:
         return UsageError(
             f"the shared folder {self._folder} is in use by a running job, whose coordinators are "
-            f"{theirs.decode(errors='replace')}. Stop it, and end those coordinators if they are "
+            f"{_spelled(theirs)}. Stop it, and end those coordinators if they are "
             f"left, or give this one a --checkpoint-dir of its own{advice}"
         )

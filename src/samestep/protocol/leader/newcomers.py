@@ -11,6 +11,8 @@ or in a pool whose run has committed a step. Otherwise the agents are starting o
 
 Where slots do not move, a program's results may depend on its rank, so a trial settles the proof.
 So it does if the body failed on the proof's slots, or the same host and folder have served before.
+A pool also turns away an older machine whose workers keep being killed, while another is sound. If
+a second machine then fails in that step, the program is at fault.
 No entry of the ledger records any of this. To the job, such a machine is simply lost.
 """
 
@@ -19,7 +21,7 @@ from collections.abc import Iterable
 from typing import TypeVar
 
 from samestep.core.entries import Machine, Start
-from samestep.core.errors import TURNED_AWAY, Exit, without_traceback
+from samestep.core.errors import SHORT_OF_MEMORY, TURNED_AWAY, Exit, without_traceback
 from samestep.core.messages.agents import ExitOrder, Heartbeat, Vote
 from samestep.core.reduce.work import has_failed, is_of_bits
 from samestep.protocol.agreement import difference
@@ -43,6 +45,10 @@ def _remember(known: dict[Key, Value], key: Key, value: Value) -> None:
         del known[next(iter(known))]
 
 
+def _one_line(failure: ExitOrder) -> str:
+    return without_traceback(failure.reason).replace("\n", " ")
+
+
 class Newcomers:
     def __init__(self, term: Term) -> None:
         self.recent: deque[tuple[str, str]] = deque(maxlen=_SHOWN)  # Addresses, and why.
@@ -53,6 +59,7 @@ class Newcomers:
         self._facts: set[tuple[str, str]] = set()  # Those of the members that are no newcomers.
         self._sound_homes: dict[str, None] = {}
         self._passed: dict[int, Start] = {}  # Each is compared once.
+        self._killing_step: int | None = None  # The last in which an older machine was turned away.
 
     def admits(self, heartbeat: Heartbeat) -> bool:
         """Answers one that it turns away."""
@@ -62,6 +69,9 @@ class Newcomers:
         elif not heartbeat.is_newcomer:
             _remember(self._sound_homes, machine.home, None)
             self._facts.update(start.environment.items() if start else ())
+            if why := self._lack_of_memory(heartbeat):
+                self._killing_step = self._history.cursor
+                self.turn_away(machine, why)
         elif why := self._objection(heartbeat):
             self.turn_away(machine, why)
         return machine.id not in self._orders
@@ -137,11 +147,20 @@ class Newcomers:
             self._passed = {x: self._passed[x] for x in live} | {heartbeat.machine.id: start}
         # Without elders, only a step that has been run before is known to be possible.
         is_possible = elders or not (start and heartbeat.step >= history.cursor)
+        is_possible = is_possible and not (start and self._killing_step == history.cursor)
         if failure and failure.code in (Exit.FAILED, Exit.USAGE) and is_possible:
-            return without_traceback(failure.reason).replace("\n", " ")
+            return _one_line(failure)
         if is_over:
             return "its program ended without calling `samestep.join`"
         return _OTHER_BITS if is_doubted and elders else ""
+
+    def _lack_of_memory(self, heartbeat: Heartbeat) -> str:
+        failure = heartbeat.failure
+        if not (failure and self._roster.policy.pool and SHORT_OF_MEMORY in failure.reason):
+            return ""
+        others = (each for each in self._elders if each.machine != heartbeat.machine)
+        is_alone = self._killing_step != self._history.cursor and any(not x.failure for x in others)
+        return _one_line(failure) if is_alone else ""
 
     def _difference(self, start: Start, programs: Iterable[Start]) -> str:
         for job in programs:

@@ -8,7 +8,7 @@ from collections import Counter
 from functools import reduce
 
 from samestep.core.entries import LateMetrics, Start, StateSource, View
-from samestep.core.errors import Exit, with_traceback
+from samestep.core.errors import SHORT_OF_MEMORY, Exit, with_traceback
 from samestep.core.messages.agents import Vote
 from samestep.core.messages.workers import Crashing, Done
 from samestep.core.reduce.spec import Spec
@@ -211,7 +211,7 @@ class LocalWorkers:
         deaths[step, worker.local_rank, killed] += 1
         count = deaths[step, worker.local_rank, killed]
         if count >= (MAX_KILLS if killed else MAX_CRASHES):
-            hint = "The machine may have too little memory." if killed else words.detail
+            hint = SHORT_OF_MEMORY if killed else words.detail
             reason = f"{story}, {count} times.\n{hint}".strip()
             raise MustHalt(Exit.FAILED, with_traceback(reason, words.traceback))
         # A replacement alone would skip the pass that failed, and the job would seem to succeed.
