@@ -157,3 +157,8 @@ Each of these failed once on a loaded host, and fails every time if the spare's 
 | `Seats.of(...)`, the Kubernetes test's set-up, `take_notice` in the simulator | No assertion differs |
 | `test_a_stopping_host_whose_spare_has_stopped_does_not_wait_for_a_leader` | As strict. The host now has no leader from the start |
 | `test_sigterm_on_a_host_that_reaches_only_the_followers_stops_the_job` | As strict for a member. It no longer has a spare that is cut off from the leader, whose signal now stops nothing |
+
+## One word for the step function
+
+Three tests expect a message that now says "step function" for "body". Nothing else in them changed: `impure` in `tests/interface/test_mistakes.py`,
+`test_a_body_that_changes_the_state` in `tests/faults/test_determinism.py`, and `body` in `tests/postmortem/test_evaluate.py`.
