@@ -162,3 +162,21 @@ Each of these failed once on a loaded host, and fails every time if the spare's 
 
 Three tests expect a message that now says "step function" for "body". Nothing else in them changed: `impure` in `tests/interface/test_mistakes.py`,
 `test_a_body_that_changes_the_state` in `tests/faults/test_determinism.py`, and `body` in `tests/postmortem/test_evaluate.py`.
+
+## A reading of "Whole totals" and "The restore when the loop begins"
+
+It was independent of both changes. The scheduler's tests and the restore's were judged from their diffs, and the rest from their rows.
+
+| Tests | Verdict |
+| --- | --- |
+| The counts of calls, the former expected failure, and `activation_hooks` | As strict, under the new rule |
+| Three tests of the scheduler that took equal reads | Weaker. Each has unlike reads again beside the equal ones. Two then forbid any computing in a replay, once a commit has stored the match. The third wants the first sums from a new leader, but allows the pass that an unstored match costs |
+| `test_ranks_share_the_work_and_training_cannot_tell` | It was missed, and failed. Its program logged its rank, so the file's tests of faults shared no part either. It logs its pid now, and each record must be computed exactly once, which is stricter |
+| The six rows of the restore | Rightly outdated. `not carried.names` is less than empty bytes, and only the test of the teacher bounds the size. The visible generator no longer has to cause a doubt, but its hidden twin does |
+
+These changes have had no second reader:
+
+| Test | Change |
+| --- | --- |
+| `tests/open/test_body_and_pass.py`, and the case of `test_late_data.py` | They pass, and have moved to `test_data_that_is_read.py`. The open case now dies in the pass of its first change |
+| `test_no_job_ends_without_the_rows_that_a_rank_has_collected` | Its kill passes, in `test_keepers.py`. Its shrink wanted the rows, and now wants a refusal by name, and then the rows at the old size or with `--recover origin` |
