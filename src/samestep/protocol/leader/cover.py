@@ -78,7 +78,8 @@ class Cover:
         self._joined: set[int] = set()  # Those that are let go when the step has ended.
         self.keep_from = min(self.keep_from, step - 1) if view.behind else step - 1
         self.all_keep_from = self.keep_from
-        if needs_all:
+        # A machine that gets a live state has missed a pass, so followers could not compare theirs.
+        if needs_all or (view.needy and view.source is StateSource.LIVE and not view.shards):
             self.need_all(step)
         if view.shards:
             self.following, self._stateless = view.behind, set(view.behind)
