@@ -14,7 +14,7 @@ from samestep.postmortem.ledger_reader import LedgerReader
 from samestep.protocol.agreement import changes_between
 from samestep.protocol.history import edited_inputs, is_edit
 from samestep.storage import sources
-from samestep.storage.programs import Programs
+from samestep.storage.programs import FOLDER, Programs
 from samestep.storage.run_files import RunFiles
 
 
@@ -54,7 +54,8 @@ def takeover_step(files: RunFiles, ledger: LedgerReader, step: int) -> int | Non
         return None
     was, now = ledger.in_force(Start, since - 1), ledger.in_force(Start, step)
     has_inputs = not edited_inputs(was, now, history.written)  # Those are not kept.
-    return since if has_inputs and kept_program(files, was) is not None else None
+    can_run = has_inputs and Path(as_given(was.directory)).is_dir()
+    return since if can_run and kept_program(files, was) is not None else None
 
 
 @contextmanager
@@ -63,12 +64,16 @@ def given_to_workers(program: list[SourceFile]) -> Iterator[None]:
     if edited := [each for each in program if _on_disk(each) != each.source]:
         log = sources.Sources(sources.new_log())
         for each in edited:
-            log.read(as_given(each.module), as_given(each.path), each.source)
+            path = Path(as_given(each.path))
+            # If the project has moved and left a link, workers come to its files by the new path.
+            for spelling in {str(path), str(path.parent.resolve() / path.name)}:
+                log.read(as_given(each.module), spelling, each.source)
         os.environ[sources.VARIABLE] = str(log.log)
-        names = ", ".join(os.path.relpath(as_given(each.path)) for each in edited[:5])
+        paths = (os.path.relpath(as_given(each.path)) for each in edited)
+        names = ", ".join(each if each.isprintable() else ascii(each) for each in paths)
         print(
-            f"samestep: running the job's own copy of {names}, as it was before an edit. "
-            "To run the files as they are now, name the script",
+            f"samestep: running the job's own copy of {names}, from {FOLDER}/ beside its "
+            "checkpoints. To run the files as they are now, name the script",
             file=sys.stderr,
         )
     try:

@@ -180,9 +180,10 @@ def _run(
     program = None if script else kept_program(files, start)
     has_script = Path(directory).is_dir() if program else Path(directory, command[0]).is_file()
     if not (script or has_script):
+        link = ", or make that path a link to where the program is now" if program else ""
         raise UsageError(
             f"the job ran {command[0]} in {directory}, where it no longer is: "
-            "name the script and its arguments at the end of this command"
+            f"name the script and its arguments at the end of this command{link}"
         )
     # The commit and a checkpoint of `end` both tell whether the updates came out right.
     added = _state_in_commit(ledger, start, end)
