@@ -27,6 +27,7 @@ parser.add_argument("--plain", action="store_true")
 parser.add_argument("--balance", action="store_true")
 parser.add_argument("--round-sums", action="store_true")
 parser.add_argument("--finish", action="store_true")
+parser.add_argument("--narrow", action="store_true", help="odd steps touch one row of the table")
 options = parser.parse_args()
 
 SHAPES = {"table": (900, 64), "bias": (7,), "wide": (70_001,), "half": (300, 111), "scale": ()}
@@ -41,7 +42,7 @@ weights = {
 def windows(step, part):
     """The name, start and values of each of a part's gradients."""
     draws = np.random.default_rng([part.seed, *part.ids])
-    for row in np.unique(part.ids * 37 % 900):
+    for row in np.unique(part.ids * 37 % (1 if options.narrow and step % 2 else 900)):
         yield "table", int(row) * 64, weights["table"][row] - np.float32(draws.normal())
     for name in ["bias", "wide", "half", "scale", "matrix"] + ["rare"] * (step % 3 == part.slot):
         target = draws.standard_normal(SHAPES[name], np.float32) * np.float32(10.0**-part.slot)

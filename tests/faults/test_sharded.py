@@ -43,6 +43,11 @@ def test_the_model_is_the_plain_programs(unbroken):
     assert unbroken().model == unbroken(plain=True).model
 
 
+def test_a_tensor_is_updated_whole_though_no_window_reaches_some_pieces(make, unbroken):
+    job = make(Sharded, machines=3, program={"copies": 2, "narrow": True})
+    assert job.start().result().model == unbroken(narrow=True, plain=True).model
+
+
 @pytest.mark.parametrize(
     ("machines", "workers", "program"),
     [

@@ -8,6 +8,7 @@ from samestep.core.errors import UsageError
 from samestep.state.state import State
 from samestep.state.tensors import as_array, tensor_view
 from samestep.worker.sharded.holder import Piece
+from samestep.worker.sharded.sharded import Link
 
 torch = pytest.importorskip("torch")
 
@@ -142,3 +143,12 @@ def test_only_a_weight_with_no_view_moves_and_the_state_does_not_show_it():
     assert model[0].weight.data_ptr() == view.data_ptr()
     assert model[1].weight.data_ptr() != address
     assert state.layout() == layout
+
+
+def test_weights_whose_channels_come_last_count_as_saved():
+    model = nn.Conv2d(16, 130, 3).to(memory_format=torch.channels_last)
+    values = {"model": model, "optimizer": (optimizer := optim.Adam(model.parameters()))}
+    weights = Link.of(ShardedOptimizer(model, optimizer, State(values), None, 3).sharded).weights
+    weights.require_saved(values)
+    with pytest.raises(UsageError, match="must be in `state`"):
+        weights.require_saved({"gaps": model.weight.detach()[:, ::3], "bias": model.bias})

@@ -1,7 +1,8 @@
 """One run's gradients, on their way into the pieces' sums.
 
 A slot's leaf of a piece leaves as soon as all its elements are there. Those that a slot never gives
-count as zeros. A leaf that is all zeros takes no memory, and a piece with no other leaf has no sum.
+count as zeros. A leaf that is all zeros takes no memory. A piece has a sum if any slot gave any
+element of one of its tensors.
 """
 
 import threading
@@ -88,7 +89,7 @@ class Gradients:
             for slot in () if name in self.calls else run.all_slots():
                 self.end(slot)
                 flags = np.zeros(len(weights.pieces) + len(weights.tensors), np.uint8)
-                flags[list(self._pieces[slot])] = 1
+                flags[[x for tensor in self._given[slot] for x in weights.pieces_of(tensor)]] = 1
                 flags[len(weights.pieces) :][list(self._given[slot])] = 1
                 self._add_to_maximum(name, slot, flags)
                 if is_first and not self.calls:

@@ -60,6 +60,9 @@ class Weights:
         for segment, piece in sorted((x, at) for at, each in enumerate(self.pieces) for x in each):
             self._segments[segment.tensor].append((piece, segment))
 
+    def pieces_of(self, tensor: int) -> list[int]:
+        return [piece for piece, _ in self._segments[tensor]]
+
     def window(self, tensor: int, start: int, stop: int) -> Iterator[tuple[int, Segment]]:
         """The pieces in which these elements of a tensor lie, and where."""
         segments = self._segments[tensor]
@@ -88,7 +91,7 @@ class Weights:
         """Raises `UsageError` unless each has memory of its own, which a restore fills."""
         flattener = Flattener()
         flattener.flatten(state, "")
-        arrays = (x for x in flattener.arrays.values() if x.flags.forc and not on_device(x))
+        arrays = (x for x in flattener.arrays.values() if _has_no_gaps(x) and not on_device(x))
         saved = sorted(map(byte_bounds, arrays))
         reach = [0, *accumulate((end for _, end in saved), max)]
         named = ((index, each.name) for index, each in enumerate(self.tensors) if each.size)
@@ -109,6 +112,11 @@ class Weights:
         if _describe(tensor.name, array, tensor.whole) != tensor:
             raise UsageError(f"the weights {tensor.name!r} of `Sharded` changed shape or dtype")
         return array.reshape(-1)
+
+
+def _has_no_gaps(array: NDArray[Any]) -> bool:
+    """Whether it fills its memory, with its axes in any order."""
+    return array.transpose(np.argsort(array.strides)).flags.f_contiguous
 
 
 def _describe(name: str, array: NDArray[Any], whole: bool) -> Tensor:

@@ -139,6 +139,8 @@ class ShardedStep:
         pieces, owners = self._specs.with_gradients(data), self._pieces.owners
         held = [piece for piece in pieces if piece in owners]
         owned = [piece for piece in held if owners[piece] == self._layout.place]
+        if owned:
+            self._streams[0].require(owned)
         if spec.name == NORM_CALL:
             self._awaited.add(NORM)
             self._squares, self._unsquared = np.zeros(len(self._specs.sharding.lengths)), set(owned)

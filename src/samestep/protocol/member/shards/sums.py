@@ -7,7 +7,7 @@ takes only the block that comes next in a piece. So the lowest slots can always 
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 
 import numpy as np
@@ -107,6 +107,8 @@ class Sums:
         self._in_flight, self._all_in_flight = Counter[int](), 0  # Bytes, by sender.
         self._woken: dict[int, None] = {}
         self._is_taking = False
+        self._blank: set[int] = set()  # The pieces whose leaves were all zeros.
+        self._needed: set[int] = set()
 
     def close(self) -> None:
         self._is_closed = True
@@ -175,6 +177,11 @@ class Sums:
         assert spec.piece is not None
         self._add(spec.piece, spec.members[0], data, scratch=True)
 
+    def require(self, pieces: Iterable[int]) -> None:
+        """These get a sum even if it is all zeros, since the rest of their tensors has one."""
+        self._needed.update(pieces)
+        self._share_zeros()
+
     def _take_from(self, *senders: int) -> None:
         """Taking one subtree can allow many more, so this is a loop and no recursion."""
         self._woken |= dict.fromkeys(senders)
@@ -227,7 +234,11 @@ class Sums:
         self._owned.add(piece, self._node(piece, span, data, scratch=scratch), done)
 
     def _finish(self, piece: int, root: Node) -> None:
-        """Rounds the sum, and sends it to the piece's holders. A piece of only zeros has none."""
+        """Rounds the sum, and sends it to the piece's holders. One of only zeros waits for `require`."""
+        if not root.values.size:
+            self._blank.add(piece)
+            self._share_zeros()
+            return
         spec = self._specs.total(piece)
 
         def rounded() -> Bytes:
@@ -235,12 +246,22 @@ class Sums:
             arithmetic.fold(out.view(spec.result_dtype), [root.values], b"\0", "sum", leaves=1)
             return out
 
-        def share(total: Bytes) -> None:
-            if not self._is_closed:
-                self._exchange.contribute(spec, (0, 1), total)
+        self._port.compute(rounded, partial(self._share, spec))
 
-        if root.values.size:
-            self._port.compute(rounded, share)
+    def _share_zeros(self) -> None:
+        def zeros(spec: Spec) -> Bytes:
+            out = self._port.data.allocate(spec.result_bytes)
+            out[:] = 0
+            return out
+
+        due = self._blank & self._needed
+        self._blank -= due
+        for spec in map(self._specs.total, sorted(due)):
+            self._port.compute(partial(zeros, spec), partial(self._share, spec))
+
+    def _share(self, spec: Spec, total: Bytes) -> None:
+        if not self._is_closed:
+            self._exchange.contribute(spec, (0, 1), total)
 
     def _node(self, piece: int, span: Span, data: Bytes, *, scratch: bool) -> Node:
         dtype = self._specs.total(piece).result_dtype
