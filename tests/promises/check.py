@@ -41,6 +41,7 @@ def check(files, *, skew_s=0.0, finished=True, calm=False, same_size=False):
     return [
         *check_complete(history, finished),
         *check_against_reference(history, steps, *specs),
+        *check_survivors(history, *specs),
         *check_exactly_once(history, steps),
         *check_repeatable(history),
         *check_not_early(history, skew_s),
@@ -93,6 +94,32 @@ def with_a_survivors_slots(event):
     shares, rank = reference.cut(range(event.slots), event.world_size), event.rank
     firsts = [rank] * (rank + 1 < event.world_size) + [0] * (rank == 1)
     return [[*shares[first], *shares[first + 1]] for first in firsts]
+
+
+def check_survivors(history, spec):
+    """A rank takes its neighbour's share only for a lone survivor, which waits meanwhile."""
+    shared = collections.defaultdict(list)
+    for who, event in history.of(Began):
+        own = reference.cut(range(event.slots), event.world_size)[event.rank]
+        if not spec.balance and event.held != own and event.held in with_a_survivors_slots(event):
+            shared[who].append(event.time)
+    yields = history.of(Yielded)
+    for who, (began, *later) in shared.items():
+        # One more step may have been committed, which nobody had been yielded yet.
+        front = max((event.step for _, event in yields if event.time < began), default=0) + 1
+        beyond = [(other, event.time) for other, event in yields if event.step > front]
+        old = {other for other, e in history.of(Began) if e.time < began and e.step >= front - 2}
+        old &= {other for other, event in yields if event.time < began}
+        survivors = (old - {who}) & {other for other, _ in beyond}
+        if len(survivors) > 1:
+            yield "slices", f"{who} took a neighbour's share, though {len(survivors)} were left"
+        if any(when < max(later, default=began) for _, when in beyond):
+            yield "slices", f"the survivor did not wait while {who} had its share"
+        joined = history.files[who][0].time
+        done = min((when for other, when in beyond if other == who), default=None)
+        faults = (event.time for _, event in history.of(records.Fault))
+        if done and not survivors and not any(joined < when < done for when in faults):
+            yield "slices", f"{who} took a neighbour's share, though no worker was left"
 
 
 def comparisons(event, step, spec, proves, past):
@@ -330,9 +357,6 @@ def check_same_size(history):
 def report(folder, **options):
     """Prints the verdict, and returns whether every promise held."""
     files = records.load(folder)
-    broken = collections.defaultdict(list)
-    for rule, explanation in check(files, **options):
-        broken[rule].append(explanation)
     history = History(files)
     replays = {event.step for _, event in history.of(Began) if event.replayed}
     proofs = len(history.of(Began)) - len(list(as_own_rank(history, Began)))
@@ -350,6 +374,13 @@ def report(folder, **options):
         f"{len({a.schedule for a in answers} - {''})} schedules), "
         f"{len(history.of(records.Fault))} faults"
     )
+    return announce(check(files, **options))
+
+
+def announce(verdicts):
+    broken = collections.defaultdict(list)
+    for rule, explanation in verdicts:
+        broken[rule].append(explanation)
     for rule, explanations in broken.items():
         print(f"BROKEN: {rule}, {len(explanations)} times", *explanations[:4], sep="\n  ")
     if not broken:

@@ -40,10 +40,10 @@ class Node:
     def alive(self):
         return self.process is not None and self.process.poll() is None
 
-    def start(self, arguments):
+    def start(self, arguments, through=()):
         with self.log.open("a") as log:
             print(f"--- started at {time.strftime('%X')}", file=log, flush=True)
-            command = [*self.host.prefix, *SAMESTEP, *map(str, arguments)]
+            command = [*self.host.prefix, *through, *SAMESTEP, *map(str, arguments)]
             self.process = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
 
     def family(self):

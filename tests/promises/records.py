@@ -39,6 +39,31 @@ class Began(Event):
     state: str
 
 
+class Entered(Event):
+    """The body was called, and has yet to claim a part."""
+
+    step: int
+    replayed: bool
+
+
+class Updated(Event):
+    """A holder updated this stretch of a tensor. `before` and `after` cover weights and state."""
+
+    step: int
+    machine: str
+    name: str
+    start: int
+    stop: int
+    before: str
+    sum: str
+    after: str
+
+
+class Normed(Event):
+    step: int
+    value: float
+
+
 class Read(Event):
     step: int
     slot: int
@@ -149,9 +174,17 @@ class Fault(Event):
     detail: str
 
 
-_InBody = Began | Read | Sent | Got | Returning
+class Spell(Event):
+    """From `began` until now, nothing happened to a pool but what `kind` says."""
+
+    kind: str
+    began: float
+    machines: int  # At its end.
+
+
+_InBody = Entered | Began | Read | Sent | Got | Normed | Returning | Updated
 _InLoop = Yielded | Evaluated | Passed | Breaking
-_FromOutside = Answered | Listed | Twin | Loaded | Destroyed | Fault
+_FromOutside = Answered | Listed | Twin | Loaded | Destroyed | Fault | Spell
 _decoder = msgspec.json.Decoder(Joining | _InBody | _InLoop | Ended | _FromOutside)
 
 

@@ -12,8 +12,8 @@ from msgspec.structs import replace
 
 import samestep
 
-from . import kept, observer, records, reference
-from .check import History, check, check_same_size
+from . import kept, observer, records, reference, workload
+from .check import History, check, check_same_size, check_survivors
 from .records import Answered, Began, Ended, Got, Read, Returning, Sent, Twin, Yielded
 
 HERE = Path(__file__).parent
@@ -117,6 +117,28 @@ def test_balance_excuses_no_pass_that_every_rank_has_ended(honest):
     files = {who: list(map(balancing, events)) for who, events in honest.items()}
     assert check(files) == []
     assert "replayed" in broken_rules(falsified(files, Yielded, lambda e: replace(e, step=1)))
+
+
+def replay_for(*, survivors, waits=True):
+    """After step 5, a new rank 0 replays from step 2 with rank 1's share too, and goes on."""
+
+    def passes(rank, held, steps, start, replayed=False):
+        for when, step in enumerate(steps, start):
+            yield Began(step, 0, 3, rank, 3, held, replayed, "", time=when)
+            yield Yielded(step, 3, replayed, "", "", [], rank, time=when + 0.5)
+
+    files = {f"old-{rank}": [*passes(rank, [rank], range(6), 0)] for rank in range(3)}
+    files["new"] = [*passes(0, [0, 1], range(2, 6), 10, True), *passes(0, [0], range(6, 9), 20)]
+    for rank in survivors:
+        files[f"old-{rank}"] += passes(rank, [rank], range(6, 9), 20 if waits else 10)
+    return [why for _, why in check_survivors(History(files), workload.Spec(0, 3, 0))]
+
+
+def test_a_neighbours_share_needs_a_lone_survivor_that_waits():
+    assert replay_for(survivors=[1]) == []
+    assert "no worker was left" in replay_for(survivors=[])[0]
+    assert "2 were left" in replay_for(survivors=[1, 2])[0]
+    assert "did not wait" in replay_for(survivors=[1], waits=False)[0]
 
 
 def test_another_world_size_is_noticed(honest):

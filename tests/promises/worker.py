@@ -227,7 +227,9 @@ def with_traps(record, folder):
         except FileNotFoundError:
             return
         record(records.Fault("trap fired", f"{trap.name} {victim} {number}"))
-        os.kill(os.getpid() if victim == "worker" else os.getppid(), int(number))
+        if victim == "machine":
+            os.kill(int(os.environ["LAUNCH_PID"]), int(number))
+        os.kill(os.getppid() if victim == "agent" else os.getpid(), int(number))
 
     return record_then_strike
 

@@ -33,6 +33,8 @@ class Spec(msgspec.Struct, frozen=True):
     metrics: bool = False  # Every pass puts `metric` into `step.metrics`.
     prepare: bool = False  # Records reach the body through `prepare=`.
     origin: bool = False  # The job runs under `--recover origin`.
+    copies: int = 0  # Of each piece of a pool's state, or 0 if that is not sharded.
+    round_sums: bool = False
 
     def evaluates_after(self, step):
         return step % (300 if self.mix == "brief" else 6) == 0

@@ -1,0 +1,62 @@
+"""Runs each kind of check side by side, with new seeds: python -m tests.promises.sweep --seed 120
+
+It takes about five minutes on eight cores. Only a failed check keeps its folder.
+"""
+
+import argparse
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from tempfile import TemporaryDirectory
+
+POOLS = 12  # Seeds in a row, which are every kind of pool.
+FIXED = "", "--followers", "--replace", "--mix layers"
+# By fault, the rule that it must break.
+PLANTS = {"same-record": "once", "other-sums": "sums", "lost-piece": "pieces"}
+PLANTS |= {"second-update": "pieces", "no-notice": "smooth", "all-lost": "no replay"}
+PLANTS |= {"fewer-copies": "copies", "roll-back": "not lost"}
+
+
+def run(line):
+    command = [sys.executable, "-m", *line.split()]
+    return subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+
+
+def holds(line):
+    done = run(line)
+    shown = done.stdout if done.returncode else done.stdout.splitlines()[-2]
+    print(f"{'FAILED' if done.returncode else 'ok'}: {line}\n  {shown}", flush=True)
+    return not done.returncode
+
+
+def is_noticed(plant):
+    with TemporaryDirectory() as folder:
+        done = run(f"tests.promises.pool --seed 7 --seconds 1 --plant {plant} --dir {folder}/run")
+    noticed = f"BROKEN: {PLANTS[plant]}," in done.stdout
+    print(f"noticed: {plant}" if noticed else f"MISSED: {plant}\n{done.stdout}", flush=True)
+    return noticed
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seed", type=int, default=0, help="the first")
+    parser.add_argument("--seconds", type=int, default=60, help="of faults in each pool")
+    parser.add_argument("--jobs", type=int, default=8, help="how many checks run at once")
+    parser.add_argument("--pools", action="store_true", help="leave out the fixed clusters")
+    parser.add_argument("--plants", action="store_true", help="instead, see planted faults fail")
+    args = parser.parse_args()
+    lines = [
+        f"tests.promises.pool --seed {args.seed + n} --seconds {args.seconds}" for n in range(POOLS)
+    ]
+    lines += [
+        f"tests.promises --seed {args.seed + n} --seconds {args.seconds // 2} {kind}"
+        for n, kind in enumerate(() if args.pools else FIXED)
+    ]
+    with ThreadPoolExecutor(args.jobs) as threads:
+        passed = list(threads.map(is_noticed, PLANTS) if args.plants else threads.map(holds, lines))
+    print(f"{sum(passed)} of {len(passed)} checks passed.")
+    sys.exit(not all(passed))
+
+
+if __name__ == "__main__":
+    main()
