@@ -234,7 +234,7 @@ class Sums:
         self._owned.add(piece, self._node(piece, span, data, scratch=scratch), done)
 
     def _finish(self, piece: int, root: Node) -> None:
-        """Rounds the sum, and sends it to the piece's holders. One of only zeros waits for `require`."""
+        """Rounds the sum, and sends it to the holders. One of only zeros waits for `require`."""
         if not root.values.size:
             self._blank.add(piece)
             self._share_zeros()
