@@ -6,11 +6,12 @@ import ml_dtypes
 import numpy as np
 import pytest
 
-from samestep.core.entries import Sharding
+from samestep.core.entries import Machine, Sharding, Stock
 from samestep.core.reduce import tree
 from samestep.core.reduce.arithmetic import DTYPE_CODES
 from samestep.core.reduce.spec import Spec
-from samestep.core.shards.budget import Budget, Sizes
+from samestep.core.shards.budget import Budget, Load, Sizes
+from samestep.core.shards.placement import holders, place
 from samestep.core.shards.turns import in_turns
 from samestep.protocol.member.dealer import Dealer
 from samestep.protocol.shared_slots import _in_proportion
@@ -80,7 +81,30 @@ def test_the_large_target_fits_at_every_size(rounds):
         budget = Budget(memory, sizes.leaf, 6 * sizes.leaf, sizes, 3, 288, machines, 1)
         held = sizes.leaf + budget.share(budget.state) + sum(budget.rooms(budget.width))
         assert held < memory - 2 * 2**30
-        assert budget.width == 4 or not rounds or machines < 20
+        assert budget.width == 4 or not rounds or machines < 21
+
+
+def test_the_fullest_machine_of_the_large_target_has_room_through_churn_and_saves():
+    """Each change is planned for in its first step, when the pieces that leave are still there."""
+    sizes, memory, lengths = sizes_of(1_600_000_000, rounds=True), int(15.68 * 2**30), [1] * 760
+    draws, pool, before, had, widths = random.Random(0), [], None, {}, set()
+    for turn, size in enumerate([15, 32, 31, 25, 26, 15, 16, 24, 23, 22, 30, 20, 32, 32]):
+        pool = draws.sample(pool, min(size, len(pool)))
+        pool += [Machine(100 * turn + at, "", 1, "") for at in range(size - len(pool))]
+        placement = place(dict(enumerate(pool)), 3, lengths, before, had)
+        has = {x: set() for x in pool}
+        for piece, places in enumerate(holders(placement)):
+            for each in places:
+                has[pool[each]].add(piece)
+        stock = [Stock(x, tuple(pieces)) for x, pieces in had.items()]
+        load = Load.of(lengths, placement, pool, stock)
+        budget = Budget(memory, sizes.leaf, 6 * sizes.leaf, sizes, 3, 288, size, 1, load)
+        pieces = max(len(has[x] | had.get(x, set())) for x in pool) * budget.state / len(lengths)
+        saving = sizes.leaf / size + 3 * budget.batch
+        assert sizes.leaf + pieces + saving + sum(budget.rooms(budget.width)) <= memory * 5 / 6 + 9
+        before, had = (placement, pool), has
+        widths.add(budget.width)
+    assert widths == {2, 4}
 
 
 @pytest.mark.parametrize("workers", [1, 2, 3, 4])

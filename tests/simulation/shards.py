@@ -195,7 +195,10 @@ class ShardDisk(BlockDisk):
             blocks.extend(store.put(step, [[each] for each in pieces], job=job, base=plan.base))
             return Saved(0, step, 0)
 
-        blocks = []
+        blocks, context = [], self.member.context
+        if context.pieces.specs is not None and pieces[1:]:
+            room = context.pieces.budget(context.view, max(context.directive.slots, 1)).batch
+            require(sum(map(len, pieces)) <= room, "a save holds more pieces than can be copied")
         self._write(Saved(0, step, 0), write, lambda saved: then(tuple(blocks), saved.error))
 
     def listing(self, step, digest, then):
@@ -226,6 +229,7 @@ class ShardedAgent(Agent):
     def __init__(self, job, home):
         with patch.object(roles, "Machine", partial(Machine, memory=job.memory)):
             super().__init__(job, home)
+        self.disk.member = self.member
 
     def from_worker(self, worker, message, *data):
         super().from_worker(worker, message, *data)
@@ -242,6 +246,10 @@ class ShardedAgent(Agent):
             referee.holdings[context.view.number, context.step, self.machine] = set(held)
             for piece, each in held.items():
                 referee.require_piece(context.step, piece, each.data, self.address)
+            if context.pieces.specs is not None:
+                part = sum(LENGTHS[piece] for piece in held) / sum(LENGTHS)
+                planned = context.pieces.budget(context.view, 1).load.held
+                require(part <= planned, f"{self.address} has more pieces than it has room for")
         super()._note_vote()
 
 

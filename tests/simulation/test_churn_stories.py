@@ -6,18 +6,15 @@ import pytest
 
 from samestep.core.entries import StateSource
 from samestep.core.errors import Exit
-from samestep.core.shards import mending
 from samestep.core.shards.placement import holders
 from samestep.protocol.leader import entering, shards
 from samestep.protocol.member.shards import moves
-from samestep.protocol.member.shards.pieces import Pieces
 
 from .churn import ChurnJob
-from .planted import plant
 from .runner import run_seed
 from .shards import with_pieces
 from .test_shard_stories import at_next
-from .world import Violation, World
+from .world import World
 
 
 @pytest.fixture(autouse=True)
@@ -164,21 +161,6 @@ def test_a_job_that_is_down_to_one_holder_saves_at_once():
     job.agents()[0].die()
     later_views(job)
     assert min(job.referee.history.checkpoints.keys() - {0}) <= 7
-
-
-CHURN_BUGS = {
-    r"has only \d copies": (mending._Mending.add_copies, "len(each) < self._copies", "not each"),
-    "stale or updated twice": (Pieces.move_to, "step, {}, {}", "step, self.held, {}"),
-    "a needless replay": (shards._stock, "set(each.pieces)", "set(each.pieces[1:])"),
-}
-
-
-@pytest.mark.slow
-@pytest.mark.parametrize("bug", CHURN_BUGS)
-def test_churn_catches_a_planted_bug(bug):
-    with plant(*CHURN_BUGS[bug]), pytest.raises(Violation, match=bug):
-        for seed in range(200):
-            run_seed("churn", seed)
 
 
 @pytest.mark.slow

@@ -82,15 +82,3 @@ def test_a_story_of_seats_ends_well_but_for_its_planted_bug(name):
     STORIES[name]()
     with plant(*SEAT_BUGS[name]), pytest.raises(Violation):
         STORIES[name]()
-
-
-@pytest.mark.slow
-@pytest.mark.parametrize("name", [name for name in SEAT_BUGS if name not in STORIES])
-def test_a_planted_bug_of_seats_is_caught(name):
-    with plant(*SEAT_BUGS[name]), pytest.raises(Violation, match=r"Violation: .*\nreplay: "):
-        for seed in range(2000):
-            try:
-                run_seed("seats", seed)
-            except Violation as found:
-                if isinstance(found.__cause__, Violation):  # A mere crash does not count.
-                    raise

@@ -12,24 +12,10 @@ from samestep.core.reduce import teams
 from tests.scheduling import results
 
 from . import scale
+from .catching import PLANTED, SEARCHED, first_to_catch, key_of
 from .job import Job
-from .planted import (
-    ALONE_BUGS,
-    DEPARTURE_BUGS,
-    FOLLOWER_BUGS,
-    FORK_BUGS,
-    JOB_BUGS,
-    LEDGER_BUGS,
-    LINK_BUGS,
-    METRICS_BUGS,
-    MOVE_BUGS,
-    SHARD_BUGS,
-    STORE_BUGS,
-    SURVIVOR_BUGS,
-    plant,
-)
 from .runner import run_seed
-from .world import Violation, World
+from .world import World
 
 _LEDGER_FAULTS = {"coordinator reboot", "disk rollback", "outage", "partition", "pause", "follow"}
 MUST_HAPPEN = {
@@ -73,11 +59,6 @@ MUST_HAPPEN = {
         *("takeover", "damaged payload", "new world size", "View from CHECKPOINT"),
         *("replay from the origin", "state for a follower"),
     },
-}
-_CAUGHT_BY_STORIES = {
-    *("no confirm round", "a named checkpoint passes it by", "a pending checkpoint is pruned"),
-    *("an unchecked proof", "a new worker needs no proof"),
-    *("the newest agent's options", "a piece changes while it is saved"),
 }
 _QUICKLY_FOUND = {
     *("early rejoin", "an acknowledgement counted twice", "acknowledged before the sync"),
@@ -151,43 +132,18 @@ def test_a_seed_replays_in_another_process():
 
 
 @pytest.mark.parametrize(
-    ("scenario", "bug"),
+    "name",
     [
-        pytest.param(
-            scenario,
-            bug,
-            id=f"{scenario}: {name}",
-            marks=() if name in _QUICKLY_FOUND else pytest.mark.slow,
-        )
-        for scenario, bugs in [
-            ("ledger", LEDGER_BUGS),
-            ("moves", MOVE_BUGS),
-            ("job", JOB_BUGS),
-            ("followers", FOLLOWER_BUGS),
-            ("alone", ALONE_BUGS),
-            ("metrics", METRICS_BUGS),
-            ("survivors", SURVIVOR_BUGS),
-            ("shards", SHARD_BUGS),
-            ("stores", STORE_BUGS),
-            ("departures", DEPARTURE_BUGS),
-            ("forks", FORK_BUGS),
-            ("links", LINK_BUGS),
-        ]
-        for name, bug in bugs.items()
-        if name not in _CAUGHT_BY_STORIES
+        pytest.param(name, marks=[pytest.mark.slow] * (name.split(": ")[1] not in _QUICKLY_FOUND))
+        for name in PLANTED
     ],
 )
-def test_a_planted_bug_is_caught(scenario, bug, request, record_property):
+def test_a_planted_bug_is_caught(name, record_property):
     """The seed that last caught it goes first. A change to the messages makes that another run."""
-    last = results.read(results.SEEDS).get(request.node.nodeid, 0)
-    with plant(*bug), pytest.raises(Violation, match=r"Violation: .*\nreplay: python -m "):
-        for seed in sorted(range(20_000), key=last.__ne__):
-            try:
-                run_seed(scenario, seed)
-            except Violation as found:
-                if isinstance(found.__cause__, Violation):  # A mere crash does not count.
-                    record_property("seed", seed)
-                    raise
+    last = results.read(results.SEEDS).get(key_of(name), 0)
+    seed = first_to_catch(name, sorted(SEARCHED, key=last.__ne__))
+    assert seed is not None
+    record_property("seed", seed)
 
 
 def test_an_unsettled_last_entry_does_not_replace_a_settled_one():

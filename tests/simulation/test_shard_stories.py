@@ -7,6 +7,7 @@ import pytest
 from samestep.core.entries import Policy, StateSource
 from samestep.core.errors import Exit
 from samestep.protocol.member.shards.pieces import Pieces
+from samestep.protocol.member.shards.saving import PieceSaving
 from samestep.protocol.member.shards.step import ShardedStep
 
 from .planted import SHARD_BUGS, plant
@@ -133,6 +134,38 @@ def test_a_slow_write_saves_the_pieces_of_its_own_step():
     bug = plant(*SHARD_BUGS["a piece changes while it is saved"])
     with bug, pytest.raises(Violation, match="checkpoint 3 has a wrong piece"):
         update_pieces_while_their_write_hangs()
+
+
+def save_with_little_memory(hung_s):
+    """Returns how many pieces the update had to copy."""
+    job = begin(0, 1, copies=1, memory=10_000)
+    (agent,), history = job.agents(), job.referee.history
+    agent.disk.hung_until = job.world.now + hung_s
+    job.ledger.leaders()[0].leader.term.checkpoint_schedule.hasten()
+    assert job.world.run(120, job.ended) and job.referee.ending.code is Exit.FINISHED
+    assert (3 in history.checkpoints) == (hung_s < 1) and len(history.recent_views) == 1
+    return job.world.events["update written COPY"]
+
+
+def test_a_machine_short_of_memory_waits_for_its_save_or_gives_it_up():
+    assert save_with_little_memory(0.5) <= 1
+    assert save_with_little_memory(2.5) <= 1
+    bug = plant(PieceSaving.advance, "self._batch", "1e9")
+    with bug, pytest.raises(Violation, match="more pieces than can be copied"):
+        save_with_little_memory(0.5)
+
+
+def test_a_finished_job_ends_though_a_piece_for_its_last_workers_is_lost():
+    job = begin(0, 2, at=8, copies=2)
+    world, (first, second) = job.world, job.agents()
+    assert world.run(20, lambda: job.referee.history.finished)
+    for worker in second.local_workers.values():
+        worker.pause(60)
+    assert world.run(20, lambda: all(x.exited for x in first.member.context.local_workers.all))
+    at_next(job, "ListRequest", lambda *_: world.cut([(first.address, second.address)], 0.005))
+    second.die()
+    job.start_agents(second.address)
+    assert world.run(15, job.ended) and job.referee.ending.code is Exit.FINISHED
 
 
 def lose_a_machine_in_a_step_with_no_update(seed):

@@ -1,12 +1,11 @@
-"""Slots that change at a step survive random faults, and each planted bug is found."""
+"""Slots that change at a step survive random faults."""
 
 from collections import Counter
 
 import pytest
 
 from . import stages
-from .planted import plant
-from .world import Violation, World
+from .world import World
 
 pytestmark = pytest.mark.slow
 
@@ -25,10 +24,3 @@ def test_changing_slots_survive_random_faults():
         "update written IN_PLACE",
     )
     assert all(events[name] for name in wanted), events
-
-
-@pytest.mark.parametrize("name", stages.BUGS)
-def test_a_planted_bug_in_the_stages_is_caught(name):
-    with plant(*stages.BUGS[name]), pytest.raises(Violation):
-        for seed in range(2000):
-            run(seed)

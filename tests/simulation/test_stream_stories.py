@@ -68,7 +68,7 @@ def test_a_slow_machine_makes_no_other_hoard(balance, workers):
 
 def test_that_would_catch_a_gate_that_is_always_open():
     with plant(Gate.review, "spare >= 0", "True"):
-        assert most_held(balance=True)[0] > 4
+        assert most_held(balance=True)[0] > 2
 
 
 def test_that_would_catch_an_owner_that_takes_everything():

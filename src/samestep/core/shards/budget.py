@@ -2,17 +2,20 @@
 
 A subtree of many slots is one vector to send, but needs a stack of vectors while it is added up.
 So the memory sets the *width*, the most slots that a machine adds before their sum leaves. See
-journal/streaming-gradients.md.
+journal/streaming-gradients.md and journal/sharded-memory.md.
 """
 
-from collections.abc import Iterable
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from samestep.core.entries import Sharding
+from samestep.core.entries import Machine, Placement, Sharding, Stock
 from samestep.core.reduce import arithmetic
+from samestep.core.shards.placement import holders
 
 _USABLE = 5 / 6  # The rest is for the libraries, the activations and a tensor's own gradient.
+_BATCHES = 3  # One that is being written, its copy in an upload, and one behind a disk that hangs.
 _DTYPES = list(arithmetic.DTYPES.values())
 
 
@@ -38,6 +41,37 @@ class Sizes(NamedTuple):
         return self.leaf + self.node * _log(slots // 2 + 1)
 
 
+class Load(NamedTuple):
+    """The largest parts of all the pieces that any one machine has, and that any one owns."""
+
+    held: float
+    owned: float
+
+    @staticmethod
+    def of(
+        lengths: Sequence[int],
+        placement: Placement,
+        machines: Sequence[Machine],
+        stock: Iterable[Stock],
+    ) -> "Load":
+        """`machines` are by place. They keep their `stock` until the commit, wherever it goes."""
+        held, owned = defaultdict[Machine, set[int]](set), Counter[int]()
+        for piece, places in enumerate(holders(placement)):
+            owned[places[0]] += lengths[piece]
+            for place in places:
+                held[machines[place]].add(piece)
+        for each in stock:
+            if each.machine in machines:
+                held[each.machine].update(each.pieces)
+        most = max(sum(lengths[piece] for piece in pieces) for pieces in held.values())
+        return Load(most / sum(lengths), max(owned.values()) / sum(lengths))
+
+
+def least_batch(memory: int) -> int:
+    """See `Budget.batch`."""
+    return memory // 128
+
+
 @dataclass(frozen=True)
 class Budget:
     """For each of `machines` that have so many `workers`. Sizes are in bytes."""
@@ -50,6 +84,7 @@ class Budget:
     slots: int
     machines: int
     workers: int
+    load: Load | None = None  # Otherwise the shares are even.
 
     def share(self, size: int) -> int:
         """What a machine has of something that lies with the holders."""
@@ -64,13 +99,20 @@ class Budget:
     def owning(self, width: int) -> int:
         """For its own pieces' sums so far, if the slots come in their order."""
         width = min(width, max(self.slots // self.machines, 1))
-        return self.gradient.node * _log(self.slots // width) // self.machines
+        stack = self.gradient.node * _log(self.slots // width)
+        return int(stack * self.load.owned) if self.load else stack // self.machines
+
+    @property
+    def batch(self) -> int:
+        """How much of the pieces one write to a checkpoint may take. An update copies those."""
+        ample = self._unfixed - 2 * self._adding(self.slots)
+        return max(least_batch(self.memory), ample // _BATCHES)
 
     @property
     def width(self) -> int:
         """The widest that fits, or else the narrowest that saves any memory."""
         least, width = 1 << _log(self.workers), 1 << _log(self.slots)
-        while width > least and self.sending(width) + self.owning(width) > self._free:
+        while width > least and self._adding(width) > max(self._free, self._adding(least)):
             width //= 2
         # Two 16-bit leaves are no more to send than their float32 sum.
         return least if width == 2 and self.gradient.node > self.gradient.leaf else width
@@ -81,9 +123,18 @@ class Budget:
         spare = max(self._free - sending - owning, 0) // 2
         return sending + spare, owning + spare
 
+    def _adding(self, width: int) -> int:
+        return self.sending(width) + self.owning(width)
+
+    @property
+    def _unfixed(self) -> int:
+        """What the weights, a checkpoint's share of them, and the pieces leave."""
+        pieces = int(self.state * self.load.held) if self.load else self.share(self.state)
+        return int(self.memory * _USABLE) - self.weights - self.weights // self.machines - pieces
+
     @property
     def _free(self) -> int:
-        return int(self.memory * _USABLE) - self.weights - self.share(self.state)
+        return self._unfixed - _BATCHES * self.batch
 
 
 def _log(number: int) -> int:

@@ -40,7 +40,12 @@ def placed(
         for piece, places in enumerate(holders(placement))
         if any(piece not in stock.get(machines[each], ()) for each in places)
     }
-    sources = (Stock(machine, tuple(sorted(has & moving))) for machine, has in stock.items())
+    # A member also keeps those that have left it in an earlier view, and needs room for them.
+    left: dict[Machine, set[int]] = {each: set(stock.get(each, ())) for each in machines}
+    for piece, places in enumerate(holders(placement)):
+        for each in places:
+            left[machines[each]].discard(piece)
+    sources = (Stock(x, (*sorted(has & moving | left.get(x, set())),)) for x, has in stock.items())
     shards = Shards(sharding.tensors, placement, tuple(each for each in sources if each.pieces))
     return replace(view, shards=shards)
 

@@ -109,7 +109,7 @@ class Steps:
             transfer = self._transfer(view)
             if directive.save and context.gathering is None and context.place is not None:
                 context.gathering = self.checkpoints.save(view, context.step, transfer)
-            transfer.advance(admit=directive.admit)
+            transfer.advance(admit=directive.admit and not self._checks_pieces)
             if context.gathering is not None:
                 context.gathering.advance(context.local_workers)
         except MustHalt as halt:

@@ -13,10 +13,10 @@ from samestep.core.errors import Exit
 from samestep.core.messages.shards import Declared, PieceDone
 from samestep.core.reduce.combine import Bytes
 from samestep.core.shards import placement
-from samestep.core.shards.budget import Budget, Sizes
+from samestep.core.shards.budget import Budget, Load, Sizes, least_batch
 from samestep.core.shards.specs import Specs
 from samestep.protocol.halt import MustHalt, other_cut
-from samestep.protocol.layout import possible_holders
+from samestep.protocol.layout import contributors, possible_holders
 from samestep.protocol.member.worker import Answered, Worker
 
 _AMPLE = 1 << 60
@@ -41,6 +41,7 @@ class Pieces:
         self.held: dict[int, Held] = {}
         self._writers: dict[int, Worker] = {}
         self._seat: tuple[View, int | None] | None = None
+        self._loads: tuple[Load, Load] | None = None  # In the view's first step, and later.
 
     @property
     def stock(self) -> set[int]:
@@ -58,10 +59,17 @@ class Pieces:
     def budget(self, view: View, slots: int) -> Budget:
         """With `balance`, every machine of the view finds the same."""
         assert self.specs is not None
+        load = self._loads and self._loads[self.step != view.start]
         sharding, machines = self.specs.sharding, view.machines
         memory, sizes = min(each.memory or _AMPLE for each in machines), Sizes.of(sharding)
         shape = sharding.copies, slots, len(machines), max(each.workers for each in machines)
-        return Budget(memory, sizes.leaf, self._state_bytes, sizes, *shape)
+        return Budget(memory, sizes.leaf, self._state_bytes, sizes, *shape, load)
+
+    def batch(self, view: View, slots: int) -> int:
+        """See `Budget.batch`."""
+        if self.specs is None:
+            return least_batch(min(each.memory or _AMPLE for each in view.machines))
+        return self.budget(view, max(slots, 1)).batch
 
     def declare(self, declared: Declared) -> None:
         """Raises `MustHalt` unless the job's state is cut in this way."""
@@ -116,3 +124,8 @@ class Pieces:
         if self.placement is not None:
             holders = enumerate(placement.holders(self.placement))
             self.owners = {piece: places[0] for piece, places in holders if place in places}
+        self._loads = None
+        if self.placement is not None and sharding:
+            layout = sharding.lengths, self.placement, contributors(view, view.behind)
+            stock = view.shards.stock if view.shards else ()
+            self._loads = Load.of(*layout, stock), Load.of(*layout, ())

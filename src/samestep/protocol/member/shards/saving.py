@@ -1,13 +1,16 @@
 """Makes pieces durable, as blocks of a checkpoint.
 
 Those that the machine holds are written from where they lie, and until then an update makes a copy.
-A machine that writes the whole checkpoint fetches the others, a few at a time. Their holders keep
-them only until the commit, so its vote waits for them, unless its disk holds them up.
+So they go in batches that it has room to copy. A machine that writes the whole checkpoint fetches
+the others, a few at a time. Pieces last only until the commit, so its vote waits for those that it
+has yet to begin on, unless its disk holds them up.
 """
 
+from bisect import bisect_right
 from collections import deque
 from collections.abc import Callable, Sequence
 from functools import partial
+from itertools import accumulate
 
 from msgspec.structs import replace
 
@@ -39,7 +42,7 @@ class PieceSaving:
         moved: Callable[[], None],
         then: Callable[[str], None],
     ) -> None:
-        assert context.pieces.placement is not None
+        assert context.pieces.placement is not None and context.view is not None
         self.total = len(context.pieces.placement.owners)
         self.blocks: dict[int, Block] = {}
         self._context, self._then, self._step, self._count = (
@@ -51,6 +54,8 @@ class PieceSaving:
         self._own = context.pieces.owners.keys() & wanted
         self._foreign = deque(piece for piece in wanted if piece not in self._own)
         self._fetching = self._writing = 0
+        self._batch = context.pieces.batch(context.view, context.directive.slots)
+        self._is_writing_own = False
         self._moved, self._plan = moved, context.directive.plan
         self._moved_at, self._is_over = context.port.now(), not wanted
 
@@ -62,14 +67,18 @@ class PieceSaving:
     def holds_vote(self) -> bool:
         context = self._context
         is_stuck = context.port.now() - self._moved_at > context.policy.deadline_s / 2
-        return not self._is_over and bool(self._fetching or (self._foreign and not is_stuck))
+        is_waiting = bool(self._own or self._foreign) and not is_stuck
+        return not self._is_over and (is_waiting or self._fetching > 0)
 
     def advance(self) -> None:
         context, pieces = self._context, self._context.pieces
         if self._is_over:
             return
-        if self._own and pieces.held.keys() >= self._own:
-            own, self._own = {piece: pieces.held[piece] for piece in sorted(self._own)}, set()
+        if self._own and pieces.held.keys() >= self._own and not self._is_writing_own:
+            order = sorted(self._own)
+            sizes = list(accumulate(len(pieces.held[piece].data) for piece in order))
+            own = {x: pieces.held[x] for x in order[: max(bisect_right(sizes, self._batch), 1)]}
+            self._own, self._is_writing_own = self._own - own.keys(), True
             self._put({piece: held.data for piece, held in own.items()}, list(own.values()))
         while self._foreign and self._fetching + self._writing < moves.AT_ONCE:
             assert pieces.placement is not None and context.view is not None
@@ -97,6 +106,7 @@ class PieceSaving:
                 return
             for held in pinned:
                 held.readers -= 1
+            self._is_writing_own &= not pinned
             self._writing, self._moved_at = self._writing - 1, context.port.now()
             self.blocks.update(zip(pieces, blocks, strict=True))
             context.note_progress()

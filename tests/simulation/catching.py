@@ -1,0 +1,114 @@
+"""The planted bugs that random seeds must catch, and the search for those seeds."""
+
+import re
+from concurrent.futures import FIRST_COMPLETED, ProcessPoolExecutor, wait
+from itertools import chain
+
+from samestep.core.shards import mending
+from samestep.protocol.leader import shards
+from samestep.protocol.leader.newcomers import Newcomers
+from samestep.protocol.member.shards.pieces import Pieces
+from samestep.protocol.member.steps import Steps
+from samestep.storage import pool_sets
+from samestep.storage.archive import Archive
+
+from . import planted, seats, stages
+from .runner import run_seed
+from .world import Violation
+
+SEARCHED = range(20_000)
+_POOL_BUGS = {
+    "any processor will do": (Newcomers._difference, "in _KIND", "in ()"),
+    "an empty pool takes any": (Newcomers._objection, "history.runs.is_proven_pool", "False"),
+    "a crash ends the job": (Newcomers._objection, "Exit.FAILED, ", "None, "),
+    "no proof is blamed": (Newcomers.settle, "if not known or", "if True or"),
+    "spoilt results are kept": (Steps.void, "self._earlier = {}", "pass"),
+    "spoilt bodies are kept": (Steps.void, "is_spent = True", "is_spent |= False"),
+}
+_SET_BUGS = {
+    "no fence": (Archive.segments, "if own and (", "if False and ("),
+    "only a formed set fences": (Archive.segments, "sets.claimed > own.claimed or", ""),
+    "a claim is not exclusive": (pool_sets.form, "if not create_new(", "if None is create_new("),
+    "a set begins empty": (pool_sets.form, "if payloads:", "if False:"),
+    "a claim is taken for a set": (Archive.segments, "(own or sets).formed", "(own or sets)[0]"),
+}
+_CHURN_BUGS = {  # Each is named by the violation that it must cause.
+    r"has only \d copies": (mending._Mending.add_copies, "len(each) < self._copies", "not each"),
+    "stale or updated twice": (Pieces.move_to, "step, {}, {}", "step, self.held, {}"),
+    "more pieces than it has room for": (shards.placed, " | left.get(x, set())", ""),
+    "a needless replay": (shards._stock, "set(each.pieces)", "set(each.pieces[1:])"),
+}
+_CAUGHT_BY_STORIES = {
+    *("no confirm round", "a named checkpoint passes it by", "a pending checkpoint is pruned"),
+    *("an unchecked proof", "a new worker needs no proof"),
+    *("the newest agent's options", "a piece changes while it is saved"),
+    *("a new leader drops a change", "another set is heard"),
+}
+PLANTED = {
+    f"{scenario}: {name}": bug
+    for scenario, bugs in [
+        ("ledger", planted.LEDGER_BUGS),
+        ("moves", planted.MOVE_BUGS),
+        ("job", planted.JOB_BUGS),
+        ("followers", planted.FOLLOWER_BUGS),
+        ("alone", planted.ALONE_BUGS),
+        ("metrics", planted.METRICS_BUGS),
+        ("survivors", planted.SURVIVOR_BUGS),
+        ("shards", planted.SHARD_BUGS),
+        ("stores", planted.STORE_BUGS),
+        ("departures", planted.DEPARTURE_BUGS),
+        ("forks", planted.FORK_BUGS),
+        ("links", planted.LINK_BUGS),
+        ("pools", _POOL_BUGS),
+        ("sets", _SET_BUGS),
+        ("churn", _CHURN_BUGS),
+        ("seats", seats.SEAT_BUGS),
+        ("stages", stages.BUGS),
+    ]
+    for name, bug in bugs.items()
+    if name not in _CAUGHT_BY_STORIES
+}
+
+
+def key_of(name):
+    """Its test's id, as pytest spells it."""
+    spelt = name.encode("unicode_escape").decode()
+    return f"tests/simulation/test_seeds.py::test_a_planted_bug_is_caught[{spelt}]"
+
+
+def first_to_catch(name, seeds):
+    """None if none of them does. A mere crash does not count."""
+    scenario, title = name.split(": ", 1)
+    wanted = title if title in _CHURN_BUGS else ""
+    with planted.plant(*PLANTED[name]):
+        for seed in seeds:
+            try:
+                run_seed(scenario, seed)
+            except Violation as found:
+                if isinstance(found.__cause__, Violation) and re.search(wanted, str(found)):
+                    return seed
+    return None
+
+
+def search(known, jobs):
+    """Yields each bug's name and a seed that catches it, or None. The `known` seed goes first.
+
+    A free process takes the next seed of the bug that has had fewest.
+    """
+    left = {name: chain([known.get(key_of(name), 0)], SEARCHED) for name in PLANTED}
+    tried, running = dict.fromkeys(PLANTED, 0), {}
+    with ProcessPoolExecutor(jobs) as pool:
+        while tried or running:
+            while tried and len(running) < jobs:
+                name = min(tried, key=tried.get)
+                tried[name] += 1
+                if (seed := next(left[name], None)) is None:
+                    del tried[name]
+                else:
+                    running[pool.submit(first_to_catch, name, [seed])] = name
+            for done in wait(running, return_when=FIRST_COMPLETED).done:
+                name, seed = running.pop(done), done.result()
+                if seed is not None and left.pop(name, None):
+                    tried.pop(name, None)
+                    yield name, seed
+    yield from dict.fromkeys(left).items()
