@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 
 import samestep
+from samestep.core.entries import StateSource, View
 
 from .test_sharded import Sharded
 
@@ -46,11 +47,15 @@ def test_clipping_differs_from_torchs_only_by_rounding(unbroken):
     assert ours["metrics"] == [pytest.approx(row, rel=1e-5) for row in plain["metrics"]]
 
 
-@pytest.mark.parametrize(("dtype", "balance"), [("float32", None), ("bfloat16", True)])
-def test_kills_a_lost_machine_and_a_resize_change_no_bit(make, unbroken, capsys, dtype, balance):
+@pytest.mark.parametrize(
+    ("dtype", "balance", "least"),
+    [("float32", None, None), ("bfloat16", True, None), ("bfloat16", True, 4)],
+)
+def test_kills_a_lost_machine_and_a_resize_change_no_bit(
+    make, unbroken, capsys, dtype, balance, least
+):
+    """With `balance` and no `least`, no successor is waited for, so the faults can overlap."""
     program = {"dtype": dtype, "clip": 1.0}
-    # Each successor is waited for, or the third fault could leave a lone survivor.
-    least = 4 if balance else None
     job = make(Gpt, machines=4, min_machines=least, program=program | {"balance": balance})
     places = ("computing", 2, 1), ("committed", 4, 2), ("computing", 6, 0), ("computing", 7, 0)
     in_body, in_pass, lost, resized = (job.trap(*place) for place in places)
@@ -63,7 +68,12 @@ def test_kills_a_lost_machine_and_a_resize_change_no_bit(make, unbroken, capsys,
     resized.release()
     result = job.result()
     assert result == unbroken(**program)
-    assert job.went_back_to() == []
+    went_back, views = job.went_back_to(), job.ledger(View)
+    if balance and not least:  # It may replay once, to check the only worker that is not new.
+        replays = [each for each in views[1:] if each.source is not StateSource.LIVE]
+        assert [(each.survivor, each.ahead) for each in replays] in ([], [(3, 6)])
+    else:
+        assert went_back == []
     losses = [row["loss"] for row in result.model["metrics"]]
     assert losses[-1] < losses[0] - 1
     best = samestep.load_state(job.folder, "best")

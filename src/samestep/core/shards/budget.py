@@ -7,7 +7,7 @@ journal/streaming-gradients.md and journal/sharded-memory.md.
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 from samestep.core.entries import Machine, Placement, Sharding, Stock
@@ -118,10 +118,12 @@ class Budget:
         return least if width == 2 and self.gradient.node > self.gradient.leaf else width
 
     def rooms(self, width: int) -> tuple[int, int]:
-        """`sending` and `owning`, each with half of what is left over."""
-        sending, owning = self.sending(width), self.owning(width)
-        spare = max(self._free - sending - owning, 0) // 2
-        return sending + spare, owning + spare
+        """`sending` and `owning`, each with half of what is left over.
+
+        An owner's room only limits what it takes out of turn, so a fuller one gets no more.
+        """
+        spare = max(self._free - self._adding(width), 0) // 2
+        return self.sending(width) + spare, replace(self, load=None).owning(width) + spare
 
     def _adding(self, width: int) -> int:
         return self.sending(width) + self.owning(width)
