@@ -57,6 +57,7 @@ def language_loss(part):
 
 def mean_loss(part):
     passing("computing", scheduler.last_epoch, job.rank)
+    passing("slot", scheduler.last_epoch, "any")
     loss = language_loss(part)
     if part.slot == scheduler.last_epoch % 7:
         noise = torch.randn(4, 3).to(model.rare.bias.dtype)

@@ -57,7 +57,7 @@ def test_kills_a_lost_machine_and_a_resize_change_no_bit(
     """With `balance` and no `least`, no successor is waited for, so the faults can overlap."""
     program = {"dtype": dtype, "clip": 1.0}
     job = make(Gpt, machines=4, min_machines=least, program=program | {"balance": balance})
-    places = ("computing", 2, 1), ("committed", 4, 2), ("computing", 6, 0), ("computing", 7, 0)
+    places = ("computing", 2, 1), ("committed", 4, 2), ("computing", 6, 0), ("slot", 7, "any")
     in_body, in_pass, lost, resized = (job.trap(*place) for place in places)
     job.kill(job.start().caught(in_body))
     job.kill(job.caught(in_pass))

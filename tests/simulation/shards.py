@@ -17,6 +17,7 @@ from samestep.core.messages.saving import Saved
 from samestep.core.messages.shards import (
     Build,
     Declared,
+    DropRun,
     NewWeights,
     PieceDone,
     PieceSum,
@@ -25,7 +26,7 @@ from samestep.core.messages.shards import (
     Update,
     Writing,
 )
-from samestep.core.messages.workers import Admit, Committed, Contribution
+from samestep.core.messages.workers import Admit, Committed, Contribution, Donate, Go
 from samestep.core.reduce.arithmetic import DTYPE_CODES, checksum
 from samestep.core.reduce.spec import Spec
 from samestep.core.shards.specs import GROUP, NORM, NORM_CALL, UPDATE_CALL, Specs
@@ -83,6 +84,8 @@ def weights_of(piece, state):
 
 
 class ShardedWorker(Worker):
+    _has_gradients = False
+
     def _join(self, joined):
         self._say(joined)
 
@@ -99,6 +102,10 @@ class ShardedWorker(Worker):
             case Room(run) if self.go and run == self.go.run:
                 self._has_room = True
                 self._resume()
+            case DropRun() | Go():
+                self._has_gradients = False
+            case Donate():
+                self.world.events["snapshot beside gradients"] += self._has_gradients
             case PieceSum():
                 self._sum = data
             case Update(piece, writing):
@@ -112,7 +119,7 @@ class ShardedWorker(Worker):
                 task = self.go.assignment
                 wanted = changed(self.step, task.slots) if task.action is Action.RUN else []
                 require(sorted(self._new) == wanted, f"{self.address} missed new weights")
-                self._new = []
+                self._new, self._has_gradients = [], False
 
     def _update(self, piece, writing, state):
         def end():
@@ -139,19 +146,18 @@ class ShardedWorker(Worker):
         self._work(self.world.duration(0.02), end)
 
     def _claims(self, go):
-        """It asks for room before each further slot, unless it has yet to end an earlier one."""
-        self._unended, given = [], []
+        """It asks for room before each slot, unless it has yet to end an earlier one."""
+        self._unended = []
         for slots in super()._claims(go):
             if not slots:
                 yield slots
             for slot in slots or ():
-                self._has_room = not given or any(each < slot for each in self._unended)
+                self._has_room = any(each < slot for each in self._unended)
                 if not self._has_room:
                     self._say(RoomWanted(go.run, slot, 4 * sum(LENGTHS)))
                 while not self._has_room:
                     yield None
                 yield [slot]
-                given.append(slot)
                 self._give(slot, blank=False)
                 if self.world.random.random() < self.job.withholds:
                     self._unended.append(slot)
@@ -159,6 +165,7 @@ class ShardedWorker(Worker):
                     self._give(slot, blank=True)
 
     def _give(self, slot, *, blank):
+        self._has_gradients = True
         for piece in range(len(LENGTHS)):
             values = gradient(self.step, slot, piece)
             if (values is None) == blank:

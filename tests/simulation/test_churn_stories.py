@@ -34,6 +34,16 @@ def later_views(job):
     return list(job.referee.history.recent_views)[1:]
 
 
+def test_a_job_whose_every_step_has_a_view_of_its_own_still_saves():
+    job = begin([1] * 4, steps=12)
+    history, term = job.referee.history, job.ledger.leaders()[0].leader.term
+    with patch.object(shards, "should_move", lambda *_: True):
+        assert job.world.run(20, lambda: history.cursor == 5)
+        term.checkpoint_schedule.hasten()
+        assert job.world.run(20, lambda: history.cursor == 9)
+        assert max(history.checkpoints) > 5
+
+
 def computes(agent, step):
     return agent.member.context.step == step and agent.member.context.pieces.is_complete
 

@@ -9,6 +9,7 @@ from samestep.core.entries import Policy, StateSource
 from samestep.core.errors import Exit
 from samestep.protocol.member.shards import sums
 from samestep.protocol.member.shards.gate import Gate
+from samestep.protocol.member.state_transfer import StateTransfer
 
 from .planted import plant
 from .shards import LENGTHS, ShardedJob, with_pieces
@@ -74,6 +75,37 @@ def test_that_would_catch_a_gate_that_is_always_open():
 def test_that_would_catch_an_owner_that_takes_everything():
     with plant(sums.Sums._has_room, "self._room", "1e9"):
         assert most_held(balance=True)[1] > 7 * 4 * max(LENGTHS) / GRADIENT
+
+
+def lose_a_worker_in_mid_step():
+    """Returns how often a machine has had both a snapshot and gradients."""
+    job, both = begin(balance=False), 0
+    assert job.world.run(100, lambda: job.referee.history.cursor)
+    job.world.run(0.2)
+    job.agents()[2].local_workers[0].crash()
+
+    def watch():
+        nonlocal both
+        for context in (agent.member.context for agent in job.agents()):
+            run = context.local_workers.all[0].run
+            if context.step and context.attempt and context.transfer.has_copy and run:
+                both += run.leaves_given > 0
+
+    finish(job, watch)
+    return both + job.world.events["snapshot beside gradients"]
+
+
+@pytest.mark.parametrize(
+    "bug",
+    [
+        (StateTransfer._ask, "if self.drops_runs", "if False"),
+        (Gate.review, "if has_copy and", "if False and"),
+    ],
+)
+def test_a_donor_that_is_short_of_memory_has_no_gradients_beside_its_snapshot(bug):
+    assert not lose_a_worker_in_mid_step()
+    with plant(*bug):
+        assert lose_a_worker_in_mid_step()
 
 
 def test_a_program_that_waits_with_slots_still_to_end_does_not_deadlock():

@@ -79,7 +79,7 @@ class ThreadedDataPath:
         self.stripes = Stripes(loop, self._engine, secret, timeout_s, self._unreachable)
         self.delays = self.stripes.delays
         self._tables: WeakKeyDictionary[Plan, tuple[Spans, Tables]] = WeakKeyDictionary()
-        self._adders = self._moves = 0
+        self._adders = self._moves = self._view = 0
         self._has_sent = False
         self._trimmed_in: tuple[int, int] | None = None
         loop.add_reader(bell, self._read_news)
@@ -96,6 +96,9 @@ class ThreadedDataPath:
 
     def move_to(self, view: int, step: int) -> None:
         self._pool.age()
+        if view != self._view:  # A new worker's copy of the state may need the room.
+            self._view = view
+            self._loop.run_in_executor(None, self._pool.trim)
         _data_path.move_to(self._engine, view, step)
         if self._has_sent:  # The workers hear of the commit first.
             self._has_sent = False

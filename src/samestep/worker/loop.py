@@ -265,7 +265,10 @@ class Loop:
     def _attempt(self, body: Body, step: Step, run: BodyRun, go: Go) -> Any:
         """Returns what the body returned, once the step is committed."""
         session, self_check, value, work = self._session, self.self_check, None, None
-        session.snapshots.expect(_share_size(self_check.snapshot_size, go.saves_soon))
+        if self._sharded:
+            self._sharded.gradients(run)  # So that even its first slot waits for room.
+        else:
+            session.snapshots.expect(_share_size(self_check.snapshot_size, go.saves_soon))
         saves = go.save or self_check.has_names
         if step.number and saves:  # The body may change them.
             session.give_carried(step.number)

@@ -22,7 +22,7 @@ from samestep.core.messages.evaluation import Answer, Grant
 from samestep.core.messages.gathering import BlobId
 from samestep.core.messages.meeting import Meet, Met
 from samestep.core.messages.metrics import MetricRows
-from samestep.core.messages.shards import ToHolder
+from samestep.core.messages.shards import DropRun, Echo, ToHolder
 from samestep.core.messages.workers import (
     Began,
     CarriedBytes,
@@ -145,7 +145,19 @@ class Session:
         """That of step 0 has no links, since the ledger has its digest."""
         assert self.state is not None
         links = self.links() if self.links and step else self.state.links
-        return self.state.snapshot(self.snapshots.allocate, links, share)
+        allocate = self._make_room if self.serve_piece else self.snapshots.allocate
+        return self.state.snapshot(allocate, links, share)
+
+    def _make_room(self, size: int) -> Bytes:
+        """A sharded job's snapshot takes the place of its idle gradients, and is not kept."""
+        self._echo()
+        self.pool.trim()
+        self._echo()
+        return memory.as_gift(memory.allocate(size))
+
+    def _echo(self) -> None:
+        self.tell(Echo())
+        self._read_only(Echo)
 
     def give_carried(self, step: int) -> None:
         """Sends what the program carries outside its state, at most once for a step."""
@@ -163,7 +175,7 @@ class Session:
         """Like `receive`, but raises `Abandoned` if the agent starts a new run of the body."""
         self._channel.flush()
         message, data = self.receive()
-        if isinstance(message, Go):
+        if isinstance(message, Go | DropRun):
             self._deferred.appendleft((message, data))
             raise Abandoned
         return message, data

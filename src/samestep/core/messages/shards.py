@@ -76,5 +76,13 @@ class HeldPieces(Record, frozen=True):
     footprint: Footprint | None = None
 
 
-ToHolder = Build | PieceSum | Update | NewWeights | Room
-FromHolder = Declared | PieceDone | RoomWanted
+class DropRun(Record, frozen=True, tag=True):
+    """Abandons the run at once, since a snapshot needs the room of its gradients."""
+
+
+class Echo(Record, frozen=True, tag=True):
+    """The agent sends it back. Like any message, it tells of the memory that has been let go."""
+
+
+ToHolder = Build | PieceSum | Update | NewWeights | Room | DropRun | Echo
+FromHolder = Declared | PieceDone | RoomWanted | Echo

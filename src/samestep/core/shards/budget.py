@@ -112,7 +112,7 @@ class Budget:
     def width(self) -> int:
         """The widest that fits, or else the narrowest that saves any memory."""
         least, width = 1 << _log(self.workers), 1 << _log(self.slots)
-        while width > least and self._adding(width) > max(self._free, self._adding(least)):
+        while self.sending(width) > self.sending(least) and self._adding(width) > self._free:
             width //= 2
         # Two 16-bit leaves are no more to send than their float32 sum.
         return least if width == 2 and self.gradient.node > self.gradient.leaf else width

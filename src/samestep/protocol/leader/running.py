@@ -55,6 +55,12 @@ class Running:
         self._has_lost_keeper = False
         self._cover.enter_view(view, needs_all=self._needs_all(view.start))
         self._agreement = Agreement(term.history, term.members, later=self._cover.following)
+        # Sharded steps are long, and under churn each may be the first of its view.
+        is_new = view.start == term.unbegun == term.history.cursor > view.ahead
+        if view.shards and view.source is StateSource.LIVE and is_new:
+            schedule, date = term.checkpoint_schedule, term.port.date()
+            if schedule.due(term.roster.policy, date) and not self._cover.owes_passes:
+                schedule.begin(view.start, date, essential=False)
         term.tell_all(self._open(view.start), view)
 
     @property

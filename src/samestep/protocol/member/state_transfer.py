@@ -7,8 +7,9 @@ to new workers, to other machines and to disk. Each attempt has a `StateTransfer
 from collections.abc import Callable, Sequence
 
 from samestep.core.entries import Machine, StateSource, View
-from samestep.core.messages.agents import Directive
+from samestep.core.messages.agents import Action, Directive
 from samestep.core.messages.blocks import Label
+from samestep.core.messages.shards import DropRun
 from samestep.core.messages.workers import Admit, Donate
 from samestep.core.reduce.combine import Bytes
 from samestep.protocol.leader.proofs import Evidence
@@ -49,6 +50,7 @@ class StateTransfer:
         self._offers = at_start and not is_saved and me in view.donors
         self._offers = self._offers and me in takers_by_donor(view)
         self._takers: list[Callable[[Bytes], None]] = []
+        self.drops_runs = view.shards is not None  # Until the attempt has begun its own.
 
     @property
     def loading(self) -> bool:
@@ -64,7 +66,7 @@ class StateTransfer:
         return self._swarm.reading_s
 
     def close(self) -> None:
-        self._is_closed = True
+        self._is_closed, self._state = True, None
         self._swarm.drop(self._label)
 
     def release(self) -> None:
@@ -153,6 +155,10 @@ class StateTransfer:
         if holders and not self._is_from_checkpoint:
             holders = [worker for worker in holders if worker.trusted] or holders
             donor = next((worker for worker in holders[::-1] if worker.blocked), holders[-1])
+            run = donor.run if self.drops_runs else None
+            if run and run.assignment.action is Action.RUN and not (run.keeps_all or run.follows):
+                donor.set_run(None)
+                self._port.workers.send(donor.local_rank, DropRun())
             donor.begin_donation(self._step)
             self._port.workers.send(donor.local_rank, Donate(self._step))
         elif self._downloads:

@@ -341,5 +341,5 @@ class Steps:
         for worker in started:
             attempt.began(worker)
         if context.attempt is None:
-            context.attempt = attempt
+            context.attempt, self._transfer(view).drops_runs = attempt, False
             attempt.resume(reduces=directive.action is Action.RUN)

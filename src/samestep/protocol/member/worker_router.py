@@ -7,7 +7,7 @@ from samestep.core.messages.agents import Action
 from samestep.core.messages.evaluation import Evaluated, Wanted
 from samestep.core.messages.meeting import Meet
 from samestep.core.messages.metrics import RowsTaken
-from samestep.core.messages.shards import Declared, FromHolder, PieceDone, RoomWanted
+from samestep.core.messages.shards import Declared, Echo, PieceDone, RoomWanted
 from samestep.core.messages.workers import (
     Began,
     CarriedBytes,
@@ -97,6 +97,8 @@ class WorkerRouter:
                 context.assignments.claim(worker, message)
                 if context.attempt is not None:
                     context.attempt.deliver_if_awaited(worker)
+            case Echo():
+                context.port.workers.send(worker.local_rank, message)
             case Declared() | PieceDone() | RoomWanted():
                 self._from_holder(worker, message, data)
             case Meet():
@@ -166,7 +168,9 @@ class WorkerRouter:
         elif worker.late_run or self._context.follows:
             self._steps.advance()
 
-    def _from_holder(self, worker: Worker, message: FromHolder, data: Bytes) -> None:
+    def _from_holder(
+        self, worker: Worker, message: Declared | PieceDone | RoomWanted, data: Bytes
+    ) -> None:
         try:
             if isinstance(message, Declared):
                 self._context.pieces.declare(message)

@@ -59,7 +59,7 @@ class Gate:
         for slot, local_rank, asks in sorted(asking):
             run, unclaimed = runs[local_rank], self._local_workers.dealer.unclaimed
             others = sum(each.needs for each in runs.values() if each is not run)
-            spare = self._room - sums.held - others - asks.needs
+            spare = self._room - sums.held - others - (asks.needs or self._weights)
             if has_copy and spare < self._weights and not self.all_have_state:
                 continue
             if (
