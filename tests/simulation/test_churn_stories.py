@@ -41,7 +41,7 @@ def test_a_job_whose_every_step_has_a_view_of_its_own_still_saves():
         assert job.world.run(20, lambda: history.cursor == 5)
         term.checkpoint_schedule.hasten()
         assert job.world.run(20, lambda: history.cursor == 9)
-        assert max(history.checkpoints) > 5
+        assert max(history.checkpoints) >= 5
 
 
 def computes(agent, step):

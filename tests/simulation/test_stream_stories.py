@@ -1,5 +1,6 @@
 """Partial sums stay within a machine's room, however late another is, and nothing deadlocks."""
 
+from functools import partial
 from unittest.mock import patch
 
 import pytest
@@ -77,12 +78,17 @@ def test_that_would_catch_an_owner_that_takes_everything():
         assert most_held(balance=True)[1] > 7 * 4 * max(LENGTHS) / GRADIENT
 
 
-def lose_a_worker_in_mid_step():
-    """Returns how often a machine has had both a snapshot and gradients."""
-    job, both = begin(balance=False), 0
+def lose_a_worker_in_mid_step(balance):
+    """Returns how often a machine has had both a snapshot and gradients.
+
+    Without `balance` it has room for new gradients, so only those of the old view count.
+    """
+    job, both = begin(balance=balance), 0
     assert job.world.run(100, lambda: job.referee.history.cursor)
     job.world.run(0.2)
-    job.agents()[2].local_workers[0].crash()
+    (agent := job.agents()[2]).local_workers[0].crash()
+    swarm = agent.member.context.swarm
+    swarm.receive = partial(agent.after, 0.3, swarm.receive)  # The state takes a while.
 
     def watch():
         nonlocal both
@@ -92,20 +98,20 @@ def lose_a_worker_in_mid_step():
                 both += run.leaves_given > 0
 
     finish(job, watch)
-    return both + job.world.events["snapshot beside gradients"]
+    return both if balance else job.world.events["snapshot beside gradients"]
 
 
 @pytest.mark.parametrize(
-    "bug",
+    ("balance", "bug"),
     [
-        (StateTransfer._ask, "if self.drops_runs", "if False"),
-        (Gate.review, "if has_copy and", "if False and"),
+        (False, (StateTransfer._ask, "if self.drops_runs", "if False")),
+        (True, (Gate.review, "if has_copy and", "if False and")),
     ],
 )
-def test_a_donor_that_is_short_of_memory_has_no_gradients_beside_its_snapshot(bug):
-    assert not lose_a_worker_in_mid_step()
+def test_a_donor_that_is_short_of_memory_has_no_gradients_beside_its_snapshot(balance, bug):
+    assert not lose_a_worker_in_mid_step(balance)
     with plant(*bug):
-        assert lose_a_worker_in_mid_step()
+        assert lose_a_worker_in_mid_step(balance)
 
 
 def test_a_program_that_waits_with_slots_still_to_end_does_not_deadlock():
