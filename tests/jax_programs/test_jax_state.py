@@ -11,6 +11,8 @@ import pytest
 from samestep.core.errors import UsageError
 from samestep.state.digest import survey
 from samestep.state.jax import outlines
+from samestep.state.outside.parts import kind_of
+from samestep.state.outside.saved import Saved
 from samestep.state.state import State, decode
 from samestep.worker import evaluation
 
@@ -173,6 +175,14 @@ def test_an_object_of_nnx_that_changes_outside_the_state_is_refused_unless_it_is
     nnx.update(average, nnx.state(values["model"], nnx.Param))
     with pytest.raises(UsageError, match=r"Sequential is not in .* average}.* instead$"):
         state.check()
+
+
+def test_what_nnx_keeps_for_itself_in_a_module_is_not_the_programs_data():
+    class Net(nnx.Module):
+        def __init__(self):
+            self.layer, self.width = nnx.Linear(1, 1, rngs=nnx.Rngs(0)), 1
+
+    assert set(kind_of(net := Net()).read(net, Saved({})).values) == {"layer", "width"}
 
 
 def in_place(values):

@@ -1,9 +1,12 @@
 """What callbacks keep in plain attributes is never lost, and never comes from other weights."""
 
+import json
 import re
 from importlib.util import find_spec
 
 import pytest
+
+from samestep.worker.seeding import generators_kept, prepare_seed, seed_generators
 
 pytestmark = [
     pytest.mark.slow,
@@ -101,3 +104,70 @@ def test_a_copy_of_weights_that_rank_0_did_not_have_is_refused(shell):
     program = PROGRAM.format(callback=AVERAGE, seed='int(os.environ["RANK"])')
     (shell.folder / "train.py").write_text(program)
     assert "Average made tensors before" in run(shell, "--workers", 2, code=2).err
+
+
+# One process makes several checks, since its imports take most of the time.
+SEQ2SEQ = """
+import copy
+import torch, transformers
+from samestep.transformers import TrainerMixin
+
+class Growing(torch.utils.data.Dataset):
+    length = 2
+
+    def __len__(self):
+        return 8
+
+    def __getitem__(self, at):
+        return {"input_ids": [torch.randint(9, ()).item()] * self.length, "labels": [at, 1]}
+
+class Curriculum(transformers.TrainerCallback):
+    def on_epoch_end(self, args, state, control, **_):
+        growing.length += 1
+        return copy.copy(control)
+
+class Trainer(TrainerMixin, transformers.Seq2SeqTrainer):
+    def compute_loss(self, model, inputs, **options):
+        print("batch", inputs["input_ids"].tolist())
+        return super().compute_loss(model, inputs, **options)
+
+transformers.set_seed(0)
+config = transformers.T5Config(vocab_size=9, d_model=8, num_layers=1, decoder_start_token_id=0)
+args = transformers.Seq2SeqTrainingArguments(
+    per_device_train_batch_size=2, eval_strategy="epoch", save_strategy="no",
+    predict_with_generate=True, generation_max_length=4, dataloader_num_workers=1,
+)
+growing, held_out = Growing(), [{"input_ids": [3, 4], "labels": [5, 1]}] * 3
+trainer = Trainer(
+    transformers.T5ForConditionalGeneration(config), args,
+    train_dataset=torch.utils.data.Subset(growing, range(8)), eval_dataset=held_out,
+    compute_metrics=lambda found: {"rows": len(found.predictions)}, callbacks=[Curriculum], slots=2,
+)
+trainer.train()
+trained = trainer.evaluate()
+trainer.model = transformers.T5ForConditionalGeneration(config)
+other, stock = trainer.evaluate(), trainer.predict(held_out).metrics
+print("kept", [trained["eval_rows"], trained["eval_loss"], other["eval_loss"], stock["test_loss"]])
+"""
+
+
+def first_draw(seed):
+    import torch
+
+    with generators_kept():
+        seed_generators(seed)
+        return torch.randint(9, ()).item()
+
+
+def test_a_changed_data_set_and_a_replaced_model_are_the_ones_that_are_used(shell):
+    (shell.folder / "train.py").write_text(SEQ2SEQ)
+    command = run(shell)
+    batches = [json.loads(each) for each in re.findall(r"batch (\[.*)", command.out)]
+    assert [len(each[0]) for each in batches] == [2] * 4 + [3] * 4 + [4] * 4
+    # A worker that collates a batch itself draws what a preparer would.
+    seeds = [prepare_seed(42, step, slot) for step in range(6) for slot in range(2)]
+    assert [each[0][0] for each in batches] == list(map(first_draw, seeds))
+    rows, trained, other, stock = json.loads(kept(command))
+    assert (rows, other) == (3, pytest.approx(stock))
+    assert other != pytest.approx(trained)
+    assert re.findall("the program carries (.*) from", command.err) == ["`growing.length`"]

@@ -34,9 +34,13 @@ def searched(callback: Any) -> Any:
 def run_by_passes(trainer: Any) -> list[Any]:
     """The program's code that a pass may call, and the objects that it is called on."""
     owners = [trainer, *callbacks_of(trainer)]
-    classes = (each for owner in owners for each in _own_classes(type(owner)))
-    methods = [[x for x in vars(each).values() if type(x) is FunctionType] for each in classes]
-    return [methods, list(map(searched, owners)), trainer.compute_metrics]
+    return [own_methods(owners), list(map(searched, owners)), trainer.compute_metrics]
+
+
+def own_methods(owners: list[Any]) -> list[list[FunctionType]]:
+    """Those that the program has written, class by class."""
+    classes = dict.fromkeys(each for owner in owners for each in _own_classes(type(owner)))
+    return [[x for x in vars(each).values() if type(x) is FunctionType] for each in classes]
 
 
 class EarlyCopies:

@@ -99,7 +99,7 @@ class Evaluation:
             for ids in batches:
                 inputs = loader.collate_fn([loader.dataset[each] for each in ids])
                 loss, logits, labels = trainer.prediction_step(
-                    trainer.model_wrapped, inputs, loss_only, ignore_keys=self._ignore_keys
+                    trainer.model, inputs, loss_only, ignore_keys=self._ignore_keys
                 )
                 if logits is not None and trainer.preprocess_logits_for_metrics is not None:
                     logits = trainer.preprocess_logits_for_metrics(logits, labels)

@@ -146,7 +146,7 @@ class TrainerMixin(_Base):  # type: ignore[misc]
         if not (is_stock and sys._getframe(1).f_code is Trainer.evaluate.__code__):
             with self._unhurried():
                 return evaluation.here(stock_loop)
-        self.model_wrapped.eval()
+        self.model.eval()
         loss_only = bool(prediction_loss_only or self.args.prediction_loss_only)
         metrics = evaluation.shared(loss_only=loss_only)
         if metrics is None:
