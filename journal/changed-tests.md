@@ -180,3 +180,7 @@ These changes have had no second reader:
 | --- | --- |
 | `tests/open/test_body_and_pass.py`, and the case of `test_late_data.py` | They pass, and have moved to `test_data_that_is_read.py`. The open case now dies in the pass of its first change |
 | `test_no_job_ends_without_the_rows_that_a_rank_has_collected` | Its kill passes, in `test_keepers.py`. Its shrink wanted the rows, and now wants a refusal by name, and then the rows at the old size or with `--recover origin` |
+
+| Test | What changed |
+| --- | --- |
+| `test_a_callback_that_no_variable_holds_keeps_its_data_over_a_resume` | It is now `test_what_a_callback_does_not_export_survives_a_resume`, on a smaller model. No variable holds that callback either, and it is also an `ExportableState`, which was not searched |
