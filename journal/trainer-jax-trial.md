@@ -5,7 +5,7 @@ Each result below is one run, compared with one unbroken worker's digest and fin
 
 | Script | What kept its bits |
 | --- | --- |
-| `SFTTrainer`, LoRA on distilgpt2 | One worker only |
+| `SFTTrainer`, LoRA on distilgpt2 | A kill of rank 0 of three, a stop after 71 s, and a resume on one |
 | `Seq2SeqTrainer`, with `predict_with_generate` and Adafactor | A kill of rank 0 of two, and a resume on one |
 | A BERT classifier, with its own loss, `compute_metrics`, and callbacks that unfreeze, anneal, average and evaluate | Kills of ranks 0 and 1, a resume, `shard` with `balance` through a kill, a live shrink and growth, `replay`, `fork`, plain `python`. An evaluation of 70 s on one worker passed with `--deadline 2` |
 | linen, with BatchNorm, dropout, a schedule, donation and an average | Two kills, five workers for four slots, other first weights on each rank, `check`, `replay`, `fork`, `load_state` |
@@ -37,7 +37,7 @@ A plain loop's pass is checked by the comparison of states. A callback may act o
 | Put every attribute in `state` | Ranks rightly differ in timers and files, so it would stop sound jobs |
 | Refuse a callback that changes an attribute | Most real ones do |
 | Keep the warning | It was in the log of the run that saved a wrong model |
-| **Put the callbacks' code in the step function's closure** | The existing rule then sends the job back to a checkpoint, where each rank has its own data. A job with such a callback pays a replay for each new worker, and `balance` waits. `state_dict` or `samestep_scratch` avoids that |
+| **Put the callbacks' code in the step function's closure** | The existing rule then sends the job back to a checkpoint, where each rank has its own data. A job with such a callback pays a replay for each new worker. `state_dict` or `samestep_scratch` avoids that |
 
 `on_train_begin` cannot move behind `join`, since it may freeze layers. Firing it twice would repeat its side effects. So a copy of other weights is refused.
 
