@@ -4,6 +4,6 @@
 
 **Cause.** The first events come before `join`.
 
-**Mend.** If they made tensors and `join` then changes the model, the job exits 2 and asks for `set_seed`. A job that never has two workers at step 0 is not checked.
+**Mend.** If they made tensors and `join` then changes the model, the job exits 2 and asks for `set_seed`. A lone worker that restarts at step 0 with other weights exits 2 as well.
 
 **Test.** `test_a_copy_of_weights_that_rank_0_did_not_have_is_refused`. [The trial](../trainer-jax-trial.md) found it.
