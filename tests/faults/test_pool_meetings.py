@@ -163,6 +163,17 @@ def test_an_odd_machine_that_returns_first_does_not_change_the_program(make, fau
     stops_in_fixed_bits(pool, fault_free)
 
 
+def test_a_pool_that_is_stopped_before_it_has_begun_stays_down(make, fault_free):
+    pool = make(OwnPool, pool="2-2", program={"slots": 2})
+    first = pool.add()
+    pool.waits_for("1 more of")
+    pool.stop()
+    assert pool.exit_code(first) == pool.exit_code(pool.add()) == Exit.STOPPED
+    resume(pool)
+    pool.add(), pool.add()
+    assert pool.result() == fault_free(pool)
+
+
 def steps_past(job, point):
     rows = map(str.split, (job.folder / "passed").read_text().splitlines())
     return {int(row[1]) for row in rows if row[0] == point}

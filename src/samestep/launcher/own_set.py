@@ -17,6 +17,7 @@ from functools import partial
 
 import msgspec
 
+from samestep.core.entries import Halt
 from samestep.core.errors import DataError, Exit, UsageError, trying_to
 from samestep.core.messages.status import Status
 from samestep.core.seats import Seats
@@ -164,7 +165,7 @@ def _serve_set(commands: Commands, watch: Watch, sign: Sign) -> RunResult | None
     with suppress(DataError):
         is_superseded = pool_sets.latest(watch.shared).claimed > sign.number
         if end.status is not None and machine.commands.coordinators:
-            pool_sets.show(watch.shared, msgspec.structs.replace(sign, is_closed=True))
+            pool_sets.show(watch.shared, _closed(sign, end.status))
     if end is _SET_IS_GONE or (is_superseded and end.code not in (Exit.FINISHED, Exit.INTERRUPTED)):
         return RunResult(Exit.STOPPED, end.reason) if machine.stopping else None
     if end.status is not None:
@@ -172,6 +173,13 @@ def _serve_set(commands: Commands, watch: Watch, sign: Sign) -> RunResult | None
     if machine.is_unwelcome and end.status is None and not machine.stopping:
         return RunResult(Exit.USAGE, "this machine was turned away, as it says above")
     return end
+
+
+def _closed(sign: Sign, status: Status) -> Sign:
+    halt, stop = status.last_halt, None
+    if halt and halt.code is Exit.STOPPED and not status.view:
+        stop = Halt(halt.code, halt.reason, (), halt.time, halt.by_command)
+    return msgspec.structs.replace(sign, is_closed=True, stop=stop)
 
 
 class _Machine(OneMachine):

@@ -43,6 +43,7 @@ class Sign(msgspec.Struct, frozen=True):
     protocol: int
     is_closed: bool = False  # Its coordinators have left at the end of a run.
     beat: str = ""
+    stop: Halt | None = None  # That of a job which had not begun, and so has no history.
 
 
 class Latest(NamedTuple):
@@ -108,6 +109,8 @@ def last_halt(folder: Location) -> tuple[Halt | None, bool]:
             if segments == archive.segments():
                 raise
         else:
+            if last is None and (sign := latest(folder).sign):
+                last = sign.stop
             if not isinstance(last, Halt):
                 return None, False
             with trying_to(f"read {folder}"), suppress(FileNotFoundError):
