@@ -120,6 +120,9 @@ See `leaving-with-notice.md`.
 
 `replay` and `fork` now run the job's own copy unless a script is named.
 
+The first two rows were checked independently, against the diff, and are as strict as before. The referee now compares with the program's own stages, and no longer with the leader's word.
+One case had lost its test: an edited file, no script named, and no copy to run. `test_without_a_kept_copy_an_edited_file_is_refused` has it.
+
 | Test | What changed |
 | --- | --- |
 | `test_fork_and_replay_compare_the_next_state_that_the_ledger_has`, `test_past_the_last_recorded_state_only_the_jobs_own_program_is_trusted`, `test_a_fork_is_not_rebuilt_with_a_changed_program`, `test_replay_reruns_the_step_and_changes_nothing` | They name the script that they have edited. Their checks are as before |

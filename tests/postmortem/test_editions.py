@@ -1,5 +1,6 @@
 """A job keeps each edition of its program, so that steps before an edit can be run again."""
 
+import os
 import shutil
 import sys
 import tarfile
@@ -255,3 +256,35 @@ def test_a_stored_path_cannot_hide_the_notice(shell):
     listing.write_text(listing.read_text().replace("__init__.py", r"\r\u001b[2K"))
     told = replay(shell, 2).err
     assert "own copy" in told and "\x1b" not in told
+
+
+@pytest.mark.parametrize("apart", [False, True], ids=["one directory", "a directory each"])
+def test_each_launched_host_can_replay_the_steps_before_an_edit(shell, apart):
+    network = f"127.{1 + os.getpid() // 250 % 250}.{os.getpid() % 250}"
+    (shell.folder / "secret").write_text(shell.secret)
+    places = [shell.folder / f"project{host * apart}" for host in range(3)]
+
+    def launch(edition, slots, *options, code):
+        write(shell, edition)
+        for place in places:
+            shutil.copytree(shell.folder / "parts", place / "parts", dirs_exist_ok=True)
+            (place / "train.py").write_text(PROGRAM.replace("slots=4", f"slots={slots}"))
+        hosts = [
+            shell.start(
+                *("launch", "--dir", f"../disk{host}", "--secret-file", "../secret"),
+                *(*options, "train.py"),
+                program=["sh", "-c", 'cd "$0" && exec "$@"', place, *shell.program],
+                env={
+                    "SLURM_JOB_NODELIST": f"{network}.[1-3]",
+                    "SLURMD_NODENAME": f"{network}.{host + 1}",
+                },
+            )
+            for host, place in enumerate(places)
+        ]
+        for host in hosts:
+            host.ends_with(code)
+
+    launch(0, 1, "--coordinators", 3, "--until", 8, code=75)
+    launch(1, [(0, 1), (8, 5)], "--coordinators", 3, code=0)
+    for disk in "disk0", "disk1", "disk2":
+        assert "gave the bits" in replay(shell, 2, folder=disk).out

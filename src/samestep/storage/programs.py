@@ -4,8 +4,10 @@ A source file is stored once, under the digest by which the ledger knows it. An 
 where each file lay. No job ever reads them. See journal/editions.md.
 """
 
+import os
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
+from itertools import chain
 from pathlib import Path
 
 import msgspec
@@ -21,7 +23,7 @@ FOLDER = "programs"
 
 class _Listed(msgspec.Struct):
     module: str
-    path: str
+    path: str  # From the job's directory, if it lies there.
     digest: str
 
 
@@ -37,24 +39,32 @@ class Programs:
 
     def keep(self, start: Start, files: Sequence[SourceFile]) -> None:
         """Also mends a damaged copy. Raises `DataError`."""
-        listed = [_Listed(x.module, x.path, f"{digest_of_source(x.source):016x}") for x in files]
-        if Programs([self._folders[0].parent]).load(start) is None:
-            for each, file in zip(listed, files, strict=True):
-                self._write(f"{each.digest}.py", file.source)
-            self._write(_list_name(start), msgspec.json.encode(listed))
+        listed, inside = [], os.path.join(start.directory, "")
+        for file in files:
+            digest = f"{digest_of_source(file.source):016x}"
+            self._write(f"{digest}.py", file.source)
+            listed.append(_Listed(file.module, file.path.removeprefix(inside), digest))
+        self._write(_list_name(start), msgspec.json.encode(listed))
 
     def load(self, start: Start) -> list[SourceFile] | None:
-        """None unless every file that the ledger names is here, with its digest."""
-        for content in self._copies(_list_name(start)):
+        """None unless every file that the ledger names is here, with its digest.
+
+        The ledger has one host's directory. Another host has listed the same files from its own.
+        """
+        others = {x for each in self._folders for x in _names(each) if x.endswith(".json")}
+        names = _list_name(start), *sorted(others)
+        for content in chain.from_iterable(map(self._copies, names)):
             with suppress(ValueError, msgspec.DecodeError):
                 listed = msgspec.json.decode(content, type=list[_Listed])
                 digests = [int(each.digest, 16) for each in listed]
+                if set(digests) != set(start.code.values()):
+                    continue
                 files = [
-                    SourceFile(each.module, each.path, source)
+                    SourceFile(each.module, os.path.join(start.directory, each.path), source)
                     for each, digest in zip(listed, digests, strict=True)
                     if (source := self._source(digest)) is not None
                 ]
-                if len(files) == len(listed) and set(digests) == set(start.code.values()):
+                if len(files) == len(listed):
                     return files
         return None
 
