@@ -159,7 +159,7 @@ Each of these failed once on a loaded host, and fails every time if the spare's 
 | The referee of `seats` | Sound. Only terms after the one that chose a change must carry it. A commit in an earlier term would still fail the checks of the ledger |
 | `Seats.of(...)`, the Kubernetes test's set-up, `take_notice` in the simulator | No assertion differs |
 | `test_a_stopping_host_whose_spare_has_stopped_does_not_wait_for_a_leader` | As strict. The host now has no leader from the start |
-| `test_sigterm_on_a_host_that_reaches_only_the_followers_stops_the_job` | As strict for a member. It no longer has a spare that is cut off from the leader, whose signal now stops nothing |
+| `test_sigterm_on_a_host_that_reaches_only_the_followers_stops_the_job` | As strict for a member. It had lost the spare that is cut off from the leader, which `test_a_spare_that_reaches_only_the_followers_goes_at_sigterm` brings back |
 
 ## One word for the step function
 

@@ -198,6 +198,19 @@ def test_sigterm_on_a_host_that_reaches_only_the_followers_stops_the_job(shell, 
     assert "stopped after" in hosts.launchers["a"].ends_with(75).out
 
 
+def test_a_spare_that_reaches_only_the_followers_goes_at_sigterm(shell, network):
+    hosts = Cabled(shell, network, "abcd", "--spares", 1, "--deadline", 600, *shell.endless)
+    hosts.launch("abc")
+    hosts.status_when(lambda now: now.committed_steps > 5)
+    hosts.launch("d")
+    hosts.status_when(lambda now: len(now.agents) == 4)
+    network.cut("d", hosts.leader())
+    hosts.launchers["d"].signal(signal.SIGTERM)
+    hosts.launchers["d"].ends_with(75)
+    steps = hosts.status_when(bool).committed_steps
+    assert not hosts.status_when(lambda now: now.committed_steps > steps + 5).last_halt
+
+
 def test_an_agent_that_restarts_while_its_host_has_no_route_waits_for_one(shell, network):
     hosts = Cabled(shell, network, "abcd", *shell.endless)
     hosts.launch("abcd")
