@@ -125,6 +125,7 @@ class BodyRun:
             self._session.queue(RoomWanted(self._number, slot, needs))
             while self._receive() != Room(self._number):
                 pass
+            self._session.snapshots.expect(0)  # That of the first state.
 
     def all_slots(self) -> Sequence[int]:
         """All of this rank's slots. With `balance`, it takes the rest of its share and no more."""

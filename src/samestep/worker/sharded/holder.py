@@ -72,6 +72,7 @@ class Holder:
         match order:
             case PieceSum():
                 self._sum = data
+                self._session.snapshots.expect(0)  # The new weights need that room.
             case Update():
                 self._update(self.update, order, data)
             case NewWeights(piece):
