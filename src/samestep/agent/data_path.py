@@ -31,6 +31,7 @@ from samestep.transport.memory import Bytes, Pool
 _ADDERS = min(len(CORES), max(len(CORES) // 2, 8), 16)
 # The room for chunks that come before their reduction has begun here. They add up to about one
 # worker's contributions, so a job that fits in memory does not fill it.
+_TRIM_EVERY_S = 3.0
 _EARLY_BYTES = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") // 4
 
 
@@ -80,7 +81,7 @@ class ThreadedDataPath:
         self.delays = self.stripes.delays
         self._tables: WeakKeyDictionary[Plan, tuple[Spans, Tables]] = WeakKeyDictionary()
         self._adders = self._moves = self._view = 0
-        self._has_sent = False
+        self._has_sent, self._heap_trimmed_at = False, 0.0
         self._trimmed_in: tuple[int, int] | None = None
         loop.add_reader(bell, self._read_news)
 
@@ -116,6 +117,9 @@ class ThreadedDataPath:
     ) -> _Running:
         running, size = _Running(self._engine, plan, done), plan.spec.result_bytes * plan.receives
         running.spent = spent
+        if plan.spec.piece is not None and self.now() > self._heap_trimmed_at + _TRIM_EVERY_S:
+            self._heap_trimmed_at = self.now()  # Blocks that were read or sent leave much behind.
+            self._loop.run_in_executor(None, trim_heap)
         if plan.spec.lasts and attempt != self._trimmed_in:
             self._trimmed_in = attempt  # The new weights need the room that the payloads had.
             self._loop.run_in_executor(None, trim_heap)

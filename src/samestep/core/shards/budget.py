@@ -15,6 +15,7 @@ from samestep.core.reduce import arithmetic
 from samestep.core.shards.placement import holders
 
 _USABLE = 5 / 6  # The rest is for the libraries, the activations and a tensor's own gradient.
+_SLACK = 1 / 20  # Of what is usable and not needed, so much is left alone all the same.
 _BATCHES = 3  # One that is being written, its copy in an upload, and one behind a disk that hangs.
 _DTYPES = list(arithmetic.DTYPES.values())
 
@@ -122,7 +123,7 @@ class Budget:
 
         An owner's room only limits what it takes out of turn, so a fuller one gets no more.
         """
-        spare = max(self._free - self._adding(width), 0) // 2
+        spare = max(self._free - self._adding(width) - int(self.memory * _SLACK), 0) // 2
         return self.sending(width) + spare, replace(self, load=None).owning(width) + spare
 
     def _adding(self, width: int) -> int:
