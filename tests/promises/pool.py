@@ -24,7 +24,6 @@ from .workload import Spec
 
 WORKER = Path(__file__).with_name("pool_worker.py")
 KEEP_EVERY, NAME_EVERY = 31, 23
-TIMEOUT_S = 4
 IN_THE_PROGRAM = "same-record", "other-sums", "lost-piece", "second-update", "fewer-copies"
 PLANTS = *IN_THE_PROGRAM, "no-notice", "all-lost", "roll-back"
 
@@ -50,7 +49,8 @@ def draw(args, rng):
     spec = Spec(args.seed, rng.choice([13, 16, 24]), 0, ballast=1, name_every=NAME_EVERY)
     rounds = sharded and rng.random() < 0.5
     spec = msgspec.structs.replace(spec, balance=balance, copies=copies, round_sums=rounds)
-    timeout = 600 if args.only == "notices" else TIMEOUT_S
+    timeout = 600 if args.only == "notices" else 4
+    apart |= args.only == "notices"  # A pool finds and forms its own coordinators by time-outs.
     options = ["--deadline", max(timeout, 15), "--machine-timeout", timeout]
     options += ["--checkpoint-every", rng.choice([0.3, 2, 10]), "--keep-every", KEEP_EVERY]
     mib = (9 if balance else 14) * (sharded and rng.random() < 0.7)
@@ -104,7 +104,6 @@ def finish(pool, churn):
     status = subprocess.check_output([*SAMESTEP, "status", "--json", *where])
     steps = json.loads(status)["committed_steps"] + 2
     pool.program += ["--steps", steps]
-    pool.options += ["--machine-timeout", TIMEOUT_S]  # New coordinators wait for three of these.
     pool.must("resume", *(pool.target if pool.coordinators else ["--checkpoint-dir", pool.shared]))
     for machine in (last := pool.machines[: pool.least]):
         shutil.rmtree(machine.folder, ignore_errors=True)
