@@ -50,7 +50,8 @@ def draw(args, rng):
     rounds = sharded and rng.random() < 0.5
     spec = msgspec.structs.replace(spec, balance=balance, copies=copies, round_sums=rounds)
     timeout = 600 if args.only == "notices" else 4
-    apart |= args.only == "notices"  # A pool finds and forms its own coordinators by time-outs.
+    # One coordinator, apart, is never deposed for being slow.
+    apart = 1 if args.only == "notices" else 3 * apart
     options = ["--deadline", max(timeout, 15), "--machine-timeout", timeout]
     options += ["--checkpoint-every", rng.choice([0.3, 2, 10]), "--keep-every", KEEP_EVERY]
     mib = (9 if balance else 14) * (sharded and rng.random() < 0.7)

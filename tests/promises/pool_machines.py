@@ -25,10 +25,10 @@ class Machine(Node):
 
 class Pool:
     def __init__(self, folder, *, least, most, apart, options, mib, zones):
-        """Set `program` before starting any machine."""
+        """`apart` coordinators have hosts of their own. Set `program` before any start."""
         self.folder, self.least, self.most, self.zones = folder, least, most, zones
         self.machines = [Machine(number, folder) for number in range(HOSTS)]
-        self.coordinators = [Node(f"coordinator-{i}", 1 + i, folder) for i in range(3 * apart)]
+        self.coordinators = [Node(f"coordinator-{i}", 1 + i, folder) for i in range(apart)]
         self.shared, self.records, self.traps = (folder / x for x in ("shared", "records", "traps"))
         self.traps.mkdir()
         (folder / "secret").write_text(secrets.token_hex(32))

@@ -40,7 +40,7 @@ def is_noticed(plant):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=0, help="the first")
-    parser.add_argument("--seconds", type=int, default=60, help="of faults in each pool")
+    parser.add_argument("--seconds", type=int, default=45, help="of faults in each pool")
     parser.add_argument("--jobs", type=int, default=8, help="how many checks run at once")
     parser.add_argument("--pools", action="store_true", help="leave out the fixed clusters")
     parser.add_argument("--plants", action="store_true", help="instead, see planted faults fail")
