@@ -62,7 +62,7 @@ class Churn:
             nonlocal since
             seats = sorted(c["address"].split(":")[0] for c in status["coordinators"])
             now = status["view"], seats
-            if not whole(status) or len(set(seats)) < min(3, len(pool.live)):
+            if not whole(status) or len(set(seats)) < min(len(seats), len(pool.live)):
                 since = None
             elif not since or since[0] != now:
                 since = now, pool.highest
