@@ -59,7 +59,7 @@ It covered the changes after 995ef822, and those of the first reader. Three are 
 
 | Test | How |
 | --- | --- |
-| `tests/promises/check.py` | It accepts a neighbour's share in any replay, and does not check that a survivor waits |
+| `tests/promises/check.py` | It accepted a neighbour's share in any replay, and did not check that a survivor waits. `check_survivors` now does both |
 | The planted bug "a new worker needs no proof" | A story without `balance` catches it, in place of the seeds of `followers`. Four other bugs moved to stories too |
 | `test_below_its_minimum_the_job_waits` | It accepts either wording for two lost machines, since their time-outs race |
 
