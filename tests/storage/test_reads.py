@@ -1,7 +1,9 @@
 """A read is judged by its progress. The test moves the loop's clock."""
 
 import asyncio
+import gc
 import threading
+import weakref
 
 import pytest
 
@@ -26,3 +28,26 @@ def test_a_read_is_given_up_only_if_nothing_comes(tmp_path, moves):
         return await outcome
 
     assert asyncio.run(main()) is (moves or None)
+
+
+def test_what_a_read_refers_to_is_freed_without_the_collector(tmp_path):
+    """An agent makes no full collection within a step, and a restore's blocks are gigabytes."""
+
+    class Buffer:
+        def read(self, _store):
+            return True
+
+    async def read():
+        loop, buffer = asyncio.get_running_loop(), Buffer()
+        shelf, outcome = Shelf(loop, Checkpoints([tmp_path]), 60), loop.create_future()
+        shelf.read((1, 1), buffer.read, outcome.set_result)
+        left, buffer = weakref.ref(buffer), None
+        assert await outcome
+        while left() is not None:
+            await asyncio.sleep(0.01)
+
+    gc.disable()
+    try:
+        asyncio.run(asyncio.wait_for(read(), 30))
+    finally:
+        gc.enable()

@@ -110,7 +110,9 @@ class Shelf:
                 timer = self._loop.call_later(self._patience_s / _LOOKS, watch)
 
         def ended(reading: Future[Value]) -> None:
+            nonlocal watch
             timer.cancel()
+            del watch  # It refers to itself, so all that was read would wait for the collector.
             self._still.discard(read)
             if is_late:
                 self._withdrawn.pop(file, None)

@@ -71,7 +71,8 @@ class StateTransfer:
 
     def release(self) -> None:
         """Frees the state, if every worker here has it. Call it once all other machines have it."""
-        if self._state is not None and all(x.step is not None for x in self._local_workers.all):
+        is_coming = self._asked and self._state is None  # Else an earlier view may have left it.
+        if not is_coming and all(x.step is not None for x in self._local_workers.all):
             self._state, self._asked, self._offers = None, False, False
             self._swarm.take(self._label)
 
