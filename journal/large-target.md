@@ -27,3 +27,7 @@ Nothing wrong was committed, but the job would never have gone on, and it did no
 **Our wrong guess** was that a rehearsal at a sixteenth of the size would show the peak. It had no growth, and its limit was only stated, so nothing died when the budget was wrong.
 
 **A mistake in the set-up.** The store's gateways starved the coordinators beside them, which cost four changes of leader. A sharded step that has sent its gradients must compute them again after one.
+
+## The second run
+
+**The question.** The budget has been mended on one host, where nothing dies of it. Do growth to 32 machines, a notice, a loss and a replay now fit?
