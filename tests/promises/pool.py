@@ -54,7 +54,7 @@ def draw(args, rng):
     apart = 1 if args.only == "notices" else 3 * apart
     options = ["--deadline", max(timeout, 15), "--machine-timeout", timeout]
     options += ["--checkpoint-every", rng.choice([0.3, 2, 10]), "--keep-every", KEEP_EVERY]
-    mib = (9 if balance else 14) * (sharded and rng.random() < 0.7)
+    mib = (7 if balance else 9) * (sharded and rng.random() < 0.7)
     shape = {"least": 3, "most": rng.choice([4, 5, 6]), "zones": rng.random() < 0.5}
     return spec, timeout, shape | {"apart": apart, "options": options, "mib": mib}
 
