@@ -50,6 +50,7 @@ class Home:
 
 
 class Job:
+    compute_alone_s = 0  # All its steps on its slowest worker, if that can near the time limit.
     AGENT, COORDINATOR, REFEREE = Agent, JobCoordinator, Referee
 
     def __init__(
@@ -423,7 +424,7 @@ def run_to_the_end(job, kind):
     faults = kind(job, budget=random.choice([2, 6, 15, 30]))
     world.run(6 * job.policy.machine_timeout_s, job.ended)
     faults.end()
-    limit_s = 60 * max(job.start.limit // 10, 1)
+    limit_s = max(60 * max(job.start.limit // 10, 1), 1.5 * job.compute_alone_s)
     calm_view = history.view.number if history.view else 0
 
     def starts_again():

@@ -315,6 +315,12 @@ class ShardedJob(jobs.Job):
         self.specs = Specs(Sharding(1, LENGTHS, DTYPES, self.copies))
         super().__init__(world, **options | {"stateless": False})
 
+    @property
+    def compute_alone_s(self):
+        """Its workers take `compute_s` for each slot, and not for each claim."""
+        slowness = max(each.slowness for each in self.homes.values())
+        return self.start.limit * (self.slots or 1) * self.compute_s * slowness
+
 
 class ShardFaults(StoreFaults):
     TRIGGERS = (
