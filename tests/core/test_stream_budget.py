@@ -6,13 +6,14 @@ import ml_dtypes
 import numpy as np
 import pytest
 
-from samestep.core.entries import Machine, Sharding, Stock
+from samestep.core.entries import Machine, Policy, Sharding, StateSource, Stock, View
 from samestep.core.reduce import tree
 from samestep.core.reduce.arithmetic import DTYPE_CODES
 from samestep.core.reduce.spec import Spec
 from samestep.core.shards.budget import Budget, Load, Sizes
 from samestep.core.shards.placement import holders, place
 from samestep.core.shards.turns import in_turns
+from samestep.protocol.layout import MachineLayout
 from samestep.protocol.member.dealer import Dealer
 from samestep.protocol.shared_slots import _in_proportion
 from samestep.transport.memory import Pool, region_of
@@ -105,6 +106,19 @@ def test_the_fullest_machine_of_the_large_target_has_room_through_churn_and_save
         before, had = (placement, pool), has
         widths.add(budget.width)
     assert widths == {2, 4}
+
+
+@pytest.mark.parametrize("workers", [1, 2, 3])
+@pytest.mark.parametrize("survivor", [0, 5])
+def test_ranks_take_turns_while_a_survivor_waits(workers, survivor):
+    machines = tuple(Machine(at, "", workers, "") for at in range(15))
+    view = View(1, machines, 1, StateSource.CHECKPOINT, None, (), (), (), "", 0.0, 0, Policy(15))
+    layouts = [MachineLayout(view, at, 288, survivor=survivor, width=4) for at in range(15)]
+    by_rank = [spans for each in layouts for spans in each.slots_by_local_rank]
+    assert sorted(x for spans in by_rank for span in spans for x in range(*span)) == [*range(288)]
+    assert not by_rank[survivor]
+    sizes = [b - a for spans in by_rank for a, b in tree.cover_all(spans, 288)]
+    assert max(sizes) <= 2 * (4 // workers)  # The survivor's neighbour may have two turns in a row.
 
 
 @pytest.mark.parametrize("workers", [1, 2, 3, 4])

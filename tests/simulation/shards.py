@@ -253,6 +253,10 @@ class ShardedAgent(Agent):
             referee.holdings[context.view.number, context.step, self.machine] = set(held)
             for piece, each in held.items():
                 referee.require_piece(context.step, piece, each.data, self.address)
+            layout = context.attempt.layout
+            if layout.survivor is not None and self.job.start.balance:
+                self.world.events["replay for a survivor, with balance"] += 1
+                require(layout.width, "a replay ignores the machines' memory")
             if context.pieces.specs is not None:
                 part = sum(LENGTHS[piece] for piece in held) / sum(LENGTHS)
                 planned = context.pieces.budget(context.view, 1).load.held

@@ -121,25 +121,32 @@ class MachineLayout:
         self.world_size = view.world_size
         ranks = ranks_by_place(view)
         self.ranks = ranks[place]
+
+        def of_ranks(run: range) -> Spans:
+            if turns:
+                return tree.joined(sorted(span for rank in run for span in turns[rank]))
+            return slots_by_rank(slots, self.world_size, run, survivor)
+
+        turns: list[Spans] = []
+        if counts is None and width:  # While a survivor waits nobody claims, so ranks take turns.
+            shares = [tree.size(of_ranks(range(x, x + 1))) for x in range(self.world_size)]
+            own_width = max(width // max(each.workers for each in view.machines), 1)
+            turns = in_turns(shares, 1 << own_width.bit_length() - 1)
         if counts is None:
-            self.slots_by_place = [
-                slots_by_rank(slots, self.world_size, run, survivor) for run in ranks
-            ]
+            self.slots_by_place = [of_ranks(run) for run in ranks]
         else:
             self.slots_by_place = shared_slots(
                 slots, view.machines, counts, following, schedule, loads
             )
-        if width:
-            self.slots_by_place = in_turns([*map(tree.size, self.slots_by_place)], width)
+            if width:
+                self.slots_by_place = in_turns([*map(tree.size, self.slots_by_place)], width)
         self.own_slots = self.slots_by_place[self.place]
         sizes = zip(self.slots_by_place, self.view.machines, strict=True)
         # On a machine that is short of cores, the dealer may let some workers rest.
         self.all_work = all(tree.size(held) >= x.workers and not x.cores for held, x in sizes)
         # The slots that each worker may come to hold, and so whose groups' results it gets.
         self.slots_by_local_rank = [
-            self.own_slots
-            if counts is not None
-            else slots_by_rank(slots, self.world_size, range(rank, rank + 1), survivor)
+            self.own_slots if counts is not None else of_ranks(range(rank, rank + 1))
             for rank in self.ranks
         ]
 

@@ -52,6 +52,7 @@ class CheckpointSchedule:
         self._written: Checkpoint | None = None  # The entry, until the history has it.
         self._carried = False  # Whether that view has ended, so that its writers may be gone.
         self._recorded: set[int] = set()  # The steps that were saved under this leader.
+        self._answered: tuple[int, int] | None = None  # The view and step of the last that was.
         self._tried_at = 0.0
         self._took_s = 0.0  # How long the last one took. That of step 0 waits for workers to start.
         self._failing_since = 0.0  # When the first of the tries began, if the latest have failed.
@@ -104,6 +105,9 @@ class CheckpointSchedule:
         """
         known, view = self._history.retention.kept.get(step), self._history.view
         is_unread = view is not None and view.start < step and step not in self._recorded
+        files = (file for each in heartbeats.values() for file in each.files)
+        # Writers answer a view's request once, so one whose file has gone since is not asked again.
+        is_answered = view is not None and self._answered == (view.number, step)
         if self.step == step and not self._carried:
             self.essential = True
         elif (
@@ -112,7 +116,7 @@ class CheckpointSchedule:
             or step == self._history.old_end
             or not set(names) <= set(known.names)
             or (lasting and not known.lasting)
-            or not any(file in each.files for file in known.files for each in heartbeats.values())
+            or not (is_answered or any(file in known.files for file in files))
         ):
             self.begin(step, date, essential=True)
 
@@ -234,7 +238,7 @@ class CheckpointSchedule:
             max(self._unsplit - 1, 0),
         )
         self._took_s = abs(date - self._tried_at) if step else 0.0
-        old = self._history.checkpoints.get(step) or draft
+        old, self._answered = self._history.checkpoints.get(step) or draft, request
         self._written = replace(
             draft,
             digest=digests.pop(),

@@ -276,7 +276,9 @@ class Steps:
     def _width(self, view: View) -> int | None:
         """As in `MachineLayout`. None until a worker has said whether it has a `Sharded`."""
         directive, pieces = self._context.directive, self._context.pieces
-        if directive.counts is None:
+        start = self._context.local_workers.start
+        stands_in = view.survivor is not None and self._context.step < view.ahead
+        if directive.counts is None and not (stands_in and start and start.balance):
             return 0
         if pieces.specs is not None:
             return pieces.budget(
