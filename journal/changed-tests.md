@@ -187,3 +187,25 @@ These changes have had no second reader:
 | Test | What changed |
 | --- | --- |
 | `test_a_callback_that_no_variable_holds_keeps_its_data_over_a_resume` | It is now `test_what_a_callback_does_not_export_survives_a_resume`, on a smaller model. No variable holds that callback either, and it is also an `ExportableState`, which was not searched |
+
+## A check of the rows on streamed gradients and placement
+
+| Row | Verdict |
+| --- | --- |
+| `test_kills_a_lost_machine_and_a_resize_change_no_bit` | **It was weaker**, since `--min-machines 4` took away the overlap of the faults. The first workload runs again, beside that one. It may replay once, and only for the lone survivor at step 6. Its last trap waited for a slot of rank 0, which a machine that enters need not get, and now takes any rank's |
+| `test_every_piece_has_its_copies_and_the_load_is_even` | **Looser, and it stays so**: 1.2 shares is the design, and what a machine holds had no bound before. The memory's budget now counts the real load |
+| The size of the placement's entry, the movement's bounds, the count of copies without `behind` | Sound. A machine that is behind holds no piece, and the voters must still have every copy |
+| `lose_a_machine_in_a_step_with_no_update`, `test_a_pieces_sum_goes_only…` | Sound |
+| The simulator's sharded worker | Its checks are as before. But it takes its time for each slot, and not for each claim, which the row does not say. See below |
+
+## A true budget
+
+These are yet to be checked. See [the memory](sharded-memory.md).
+
+| Test | Change |
+| --- | --- |
+| The time limit of a simulated sharded job | Seed 98 had 7 steps of 10 s of compute, and 60 s for them. The limit is now at least 1.5 times the compute on the slowest worker alone. Other jobs' limits are as before |
+| `test_the_large_target_fits_at_every_size` | Width 4 begins at 21 machines, where it was 20, since a save's room is now counted |
+| `test_that_would_catch_a_gate_that_is_always_open` | That job's width is now 2, so the planted bug hoards 2.7 gradients. It must exceed 2, which is the bound of the test that it backs. It was 4 |
+| The simulator's sharded worker | It asks for room before its first slot too, as the real one does |
+| The planted bugs of `pools`, `sets`, `seats`, `stages` and `churn` | They moved into `test_a_planted_bug_is_caught`, and begin with their recorded seeds |

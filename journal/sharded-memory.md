@@ -1,49 +1,39 @@
-# A sharded machine's memory
+# What a sharded job's machine really holds
 
-**The problem.** The goals were a peak of 3 times the weights and 0.7 GiB on 8 machines, and twice FSDP2's speed on capped links.
-`benchmarks/large.py` trains a GPT whose embedding and head are a third of it. With 0.38 GiB of float32 weights and links of 2,400 Mbit/s, the first
-sharded version took 3.17 to 3.30 s a step beside FSDP2's 6.48 to 6.72 s. But its peak was 2.8 GiB, for a goal of 1.84 and FSDP2's 1.25 to 1.33.
-So memory was the gap.
+**The problem.** On real machines of 15.68 GiB the large target, with `round_sums`, peaked at 15.1 GiB in a plain step on 15 machines, and at up to 15.44 with a
+checkpoint. Growing to 32 machines got every donor's worker killed, one after another, and then a replay on 32 ran out of memory each time. Those are single runs.
+The [budget](streaming-gradients.md) had planned 13.1 GiB, so about 2 GiB lies outside it: libraries, a tensor's own gradient, and subtrees in flight.
 
-**What is measured.** Summed PSS misses a shared file's pages that no process has touched, and divides the libraries among the machines of a
-host. The benchmark counts each shared file once, whole, and gives each machine all of its libraries.
-
-| Held at the end of a step, in weights, with 3 copies on 8 machines | Before | Now |
+| What was not counted | At the target | Now |
 | --- | --- | --- |
-| The weights, old and new | 2 | 2 |
-| The moments, and the sums | 1.125 | 1.125 |
-| The gradient, kept for a retry | 1 | 0 |
-| The owner's trial, and the compressed form of its results | up to 0.375 | 0 |
-| In a view's first step, the snapshot that started the workers | 1 | 0 |
+| Uneven shares, and pieces that are leaving. In the first step on 32, the old 15 still hold a fifth each, and the width was that for 3/32 | Up to 2.6 GiB | `Load` has the fullest machine, from the view's placement and stock. So all machines find the same width |
+| Copies of the pieces under a save, and their uploads | 1.2 to 4.3 GiB | Pieces go in batches that fit. The vote waits for the last batch to begin, for at most half a deadline without progress, and then the checkpoint is given up |
+| A donor's snapshot, beside the gradients of the step that a fault has ended | 3 + 6 GiB | The donor drops its run, and frees its idle memory before it copies. The snapshot is not kept |
+| A donor's first slot, which never asked for room | 3 GiB | It waits like any other |
+| A restore's snapshot and blocks, which a closure that referred to itself kept for the whole first step | 3 + 1 GiB | The cycle is broken, and the heap is trimmed every few seconds |
+| The replay for a lone survivor, which dealt runs of slots | 9 to 12 GiB | Ranks take turns |
 
-**The gradient is freed as it leaves.** The data threads say when a reduction has read its last input, and the agent then drops the
-piece. The run is *spent*: another attempt at the step runs its body again. A restarted worker has to compute its slots anyway, and the others now do so beside it.
-Under `--recover origin` no body may run twice, so there the gradient is kept. A witness digests each piece before it goes.
+A twentieth of the memory is also kept back from the rooms. The price is less overlap of sending and computing, and width 4 from 21 machines where it was 20.
+**None of this was timed, and it had not run at full size when this was written.** We expect 13.8 to 14.5 GiB.
 
-| Option, of which only the last was built | |
-| --- | --- |
-| Free it all when the norm comes | It needs no change in C. But nothing is freed during backward, or in a job with no norm |
-| Give each piece back to the worker's pool | The worker reads no message during backward, and a pool keeps its peak |
-| **The worker gives the memory away** | Each step needs fresh pages. In huge pages, getting and filling a GiB took 0.56 to 0.59 s of a core, and filling a pooled one 0.19 s |
+**Options that lost.** Reserving a whole copy of the owned pieces for a save would halve the width at 25 machines, for all steps. Giving up a save whenever the
+copies do not fit would never save on a store that is slower than a step. A snapshot that maps the agent's own pages of the weights would need no room at all, and
+is the better design. It was not built.
 
-**Freed heap is given back.** After `train` had moved the parameters, `malloc` kept their old memory. The agent kept that of the payloads
-which had waited for the slowest machine. With 0.2 GiB of weights on 4 machines, in one run each, `malloc_trim` took a worker from 327 MiB to 225 and an agent from 142 to 104.
+**Wrong guesses.** We first blamed the checkpoint, which added only 0.3 to 1 GiB. We gave the fullest owner a larger room, which let it take more out of turn and
+failed `test_a_fault_while_the_others_wait_for_room`. And we took out the call that frees the first state's snapshot, which was in main for a minute or two. A program that printed its own and
+its agent's shared files at every slot showed that, and the cycle.
 
-Those two changes, in turn with the first version on an idle host, three runs each:
+**Checks.** The simulator requires at every vote that a machine has no more pieces than were planned for, and of every write that its batch fits. Stories cover the
+donor. It does not model bytes in pools or heaps, so it could not have found the cycle.
 
-| | A step | The largest machine, after the second step | From launch to exit |
-| --- | --- | --- | --- |
-| Before | 3.36, 3.55 and 3.34 s | 2.55 to 2.67 GiB | 2.83 to 2.97 GiB |
-| After | 3.70, 3.45 and 3.35 s | 1.92 to 1.96 GiB | 2.12 to 2.18 GiB |
+**Still not counted.** Without a shared folder, a writer keeps the whole snapshot until its pieces are saved. A machine with several workers keeps one while any of them starts.
+Float32 sums on 15 machines need about 14.8 GiB with even shares, and about 16 with the fullest that churn allows.
 
-**The first snapshot.** What was left of the difference between the last two columns was the state that had started the workers, which lasted until
-the first commit. It now goes once every machine has called `update`, since all have the state by then. On the 4 machines, in one run each, that
-took the first step's peak from 1,401 MiB to 1,250.
+## Bugs that were found on the way
 
-**Both goals are missed.** With the pieces in the checkpoints, and one of those among three timed steps, [a step](../docs/performance.md#sharded-state) was 1.88 times as fast as
-FSDP2's, and the peak was 2.16 to 2.21 GiB. The timed steps peaked at 1.97 to 2.09. We had guessed that freeing the snapshot would close that difference,
-and did not find out whether the peak is now at the start or at the last checkpoint. No larger model was run.
-
-**What is left.** With three copies the floor is 3.125 times the weights, so the goal's slope needs `copies=2` or more machines. The old weights must
-outlast an abort, and the sums the commit, because [the update comes before the commit](sharded-step.md). A machine with several slots also
-held a partial sum for each of its subtrees, until [gradients streamed](streaming-gradients.md).
+| How it showed | Cause and fix | Test |
+| --- | --- | --- |
+| No checkpoint in 13 minutes, with one due every 300 s | Only a step that was not the first of its view could begin one. A sharded view that begins between two steps now can | `test_a_job_whose_every_step_has_a_view_of_its_own_still_saves` |
+| A finished job never ended (`departures`, seed 10165) | A piece for the restored workers was lost on its way from a machine that had finished, and so reported nothing. They counted as at work. They now wait in `join` until the pieces are there, so the usual time-out applies | `test_a_finished_job_ends_though_a_piece_for_its_last_workers_is_lost` |
+| The ledger took the same checkpoint for ever (`shards`, seed 36) | Its file had gone while the step was open. The leader asked again, and took the old answer for a new one. It now asks once in a view | Only that seed |

@@ -115,4 +115,4 @@ python benchmarks/large.py --systems sharded --machines 15 --millions 100 --mib 
     --slots=288 --dtype=bfloat16 --balance --simulate=1.3 --steps=3 --checkpoint 0 --round-sums
 ```
 
-**Not counted.** A machine that holds more than an even share of the pieces, and the snapshot that three machines take for a checkpoint when there is no shared folder.
+Real machines then showed [what this budget had left out](sharded-memory.md).
