@@ -1,6 +1,6 @@
 """Runs each kind of check side by side, with new seeds: python -m tests.promises.sweep --seed 120
 
-It takes about five minutes on eight cores. Only a failed check keeps its folder.
+It takes about 43 core-minutes. Only a failed check keeps its folder.
 """
 
 import argparse
