@@ -209,3 +209,4 @@ These are yet to be checked. See [the memory](sharded-memory.md).
 | `test_that_would_catch_a_gate_that_is_always_open` | That job's width is now 2, so the planted bug hoards 2.7 gradients. It must exceed 2, which is the bound of the test that it backs. It was 4 |
 | The simulator's sharded worker | It asks for room before its first slot too, as the real one does |
 | The planted bugs of `pools`, `sets`, `seats`, `stages` and `churn` | They moved into `test_a_planted_bug_is_caught`, and begin with their recorded seeds |
+| The planted bug `spoilt bodies are kept` | Several hundred seeds of `pools` did not catch it, so a story does: `test_no_body_is_kept_that_has_used_an_odd_machines_results` |

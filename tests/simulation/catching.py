@@ -23,7 +23,6 @@ _POOL_BUGS = {
     "a crash ends the job": (Newcomers._objection, "Exit.FAILED, ", "None, "),
     "no proof is blamed": (Newcomers.settle, "if not known or", "if True or"),
     "spoilt results are kept": (Steps.void, "self._earlier = {}", "pass"),
-    "spoilt bodies are kept": (Steps.void, "is_spent = True", "is_spent |= False"),
 }
 _SET_BUGS = {
     "no fence": (Archive.segments, "if own and (", "if False and ("),
