@@ -1,8 +1,10 @@
 """The planted bugs that random seeds must catch, and the search for those seeds."""
 
 import re
-from concurrent.futures import FIRST_COMPLETED, ProcessPoolExecutor, wait
+from collections import Counter
 from itertools import chain
+from multiprocessing import Pool
+from queue import SimpleQueue
 
 from samestep.core.shards import mending
 from samestep.protocol.leader import shards
@@ -95,19 +97,26 @@ def search(known, jobs):
     A free process takes the next seed of the bug that has had fewest.
     """
     left = {name: chain([known.get(key_of(name), 0)], SEARCHED) for name in PLANTED}
-    tried, running = dict.fromkeys(PLANTED, 0), {}
-    with ProcessPoolExecutor(jobs) as pool:
-        while tried or running:
-            while tried and len(running) < jobs:
-                name = min(tried, key=tried.get)
-                tried[name] += 1
+    tried, running, answers = dict.fromkeys(PLANTED, 0), Counter(), SimpleQueue()
+    with Pool(jobs) as pool:  # Leaving it ends the runs that are no longer needed.
+        while tried or any(running[name] for name in left):
+            if tried and running.total() < jobs:
+                tried[name := min(tried, key=tried.get)] += 1
                 if (seed := next(left[name], None)) is None:
                     del tried[name]
                 else:
-                    running[pool.submit(first_to_catch, name, [seed])] = name
-            for done in wait(running, return_when=FIRST_COMPLETED).done:
-                name, seed = running.pop(done), done.result()
-                if seed is not None and left.pop(name, None):
-                    tried.pop(name, None)
-                    yield name, seed
+                    running[name] += 1
+                    pool.apply_async(_try, (name, seed), {}, answers.put, answers.put)
+                continue
+            if isinstance(answer := answers.get(), Exception):
+                raise answer
+            name, seed = answer
+            running[name] -= 1
+            if seed is not None and left.pop(name, None):
+                tried.pop(name, None)
+                yield name, seed
     yield from dict.fromkeys(left).items()
+
+
+def _try(name, seed):
+    return name, first_to_catch(name, [seed])
