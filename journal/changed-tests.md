@@ -210,3 +210,7 @@ These are yet to be checked. See [the memory](sharded-memory.md).
 | The simulator's sharded worker | It asks for room before its first slot too, as the real one does |
 | The planted bugs of `pools`, `sets`, `seats`, `stages` and `churn` | They moved into `test_a_planted_bug_is_caught`, and begin with their recorded seeds |
 | The planted bug `spoilt bodies are kept` | Several hundred seeds of `pools` did not catch it, so a story does: `test_no_body_is_kept_that_has_used_an_odd_machines_results` |
+
+## The full disk
+
+`SmallDisk.fill` opened every entry of `checkpoints/`, and failed on the new folder `programs/`. It now holds every file at any depth. No assertion changed.

@@ -7,6 +7,7 @@ import os
 import resource
 import subprocess
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
@@ -37,7 +38,7 @@ class SmallDisk:
         return os.statvfs(self._filler.parent).f_bavail > 0
 
     def _holds_more(self):
-        new = set(self._filler.parent.glob("checkpoints/*")) - self._held
+        new = set(filter(Path.is_file, self._filler.parent.glob("checkpoints/**/*"))) - self._held
         for path in new:
             with suppress(FileNotFoundError):
                 self._cleanup.enter_context(path.open("rb"))
