@@ -1,5 +1,6 @@
 """A pool goes on through any coming and going, and has the bits of one worker that had no fault."""
 
+import signal
 from pathlib import Path
 
 import pytest
@@ -46,6 +47,26 @@ def test_a_loss_does_not_wait_for_a_spare_that_has_yet_to_start(make, fault_free
     pool.has(2, spares=1)
     trap.release()
     pool.has(3)
+    stops_in_fixed_bits(pool, fault_free)
+
+
+@pytest.mark.parametrize("balance", [None, True])
+def test_a_machine_starts_the_program_once_and_holds_up_no_other(make, fault_free, balance):
+    pool = make(Pool, pool="2-6", program=ENDLESS | {"balance": balance}, deadline=600).start()
+    machines = [pool.add() for _ in range(4)]
+    pool.has(4)
+    trap = pool.trap("starting", 0, 4)
+    pool.add()
+    slow = pool.caught(trap)
+    pool.add()
+    pool.has(5, spares=1)
+    pool.kill(machines[0])
+    pool.has(4, spares=1)
+    pool.signal(signal.SIGTERM, machines[1])
+    pool.has(3, spares=1)
+    trap.release()
+    assert slow in [each.pid for each in pool.has(4).workers]
+    pool.until(lambda: slow in pool.passed("computing", who=3), "its slots, under its new rank")
     stops_in_fixed_bits(pool, fault_free)
 
 

@@ -10,7 +10,7 @@ from itertools import accumulate, chain, islice, zip_longest
 
 from msgspec.structs import replace
 
-from samestep.core.entries import Machine, View
+from samestep.core.entries import Machine, Policy, View
 from samestep.core.reduce import tree
 from samestep.core.reduce.teams import FEW_HOPS, Schedule
 from samestep.core.reduce.tree import Spans
@@ -157,3 +157,14 @@ class MachineLayout:
     def _places(self) -> dict[int, int]:
         held = enumerate(self.slots_by_place)
         return {slot: place for place, spans in held for span in spans for slot in range(*span)}
+
+
+def keeps_start(policy: Policy | None, started_as: int, rank: int) -> bool:
+    """Whether a worker that has no state yet may take this rank without being started again.
+
+    The code before `join` may have read RANK. But a pool's ranks change more often than a program
+    can start, so there it only matters who is rank 0. See journal/churn.md.
+    """
+    return started_as == rank or (
+        policy is not None and policy.pool and 0 not in (started_as, rank)
+    )

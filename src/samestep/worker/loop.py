@@ -67,7 +67,7 @@ class Loop:
         snapshot: Bytes | None,
     ) -> None:
         """`snapshot` came with `admit`. Unless it is of step 0, it waits for the loop to begin."""
-        self.rank, self.world_size = admit.rank, admit.world_size
+        self._take_place(admit.rank, admit.world_size)
         self._saved = [] if snapshot is None else carried_in(snapshot)
         self._snapshot, self._past = snapshot if admit.step else None, admit.past
         if snapshot is not None and not admit.step:
@@ -223,9 +223,14 @@ class Loop:
         seen.finished = go.assignment.action is Action.FINISH
         place = go.assignment.rank, go.assignment.world_size
         if place != (self.rank, self.world_size):
-            self.rank, self.world_size = place
-            os.environ.update(RANK=str(self.rank), WORLD_SIZE=str(self.world_size))
+            self._take_place(*place)
         return go
+
+    def _take_place(self, rank: int, world_size: int) -> None:
+        self.rank, self.world_size = rank, world_size
+        for name, value in ("RANK", str(rank)), ("WORLD_SIZE", str(world_size)):
+            if os.environ.get(name, value) != value:  # The program may have deleted it.
+                os.environ[name] = value
 
     def _next(
         self, body: Body, collect: Callable[[Any, BodyRun], Value]

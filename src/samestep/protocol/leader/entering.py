@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from samestep.core.entries import Machine, StateSource, View
 from samestep.core.messages.agents import Heartbeat
+from samestep.protocol.layout import keeps_start
 from samestep.protocol.leader.cover import Cover
 from samestep.protocol.leader.recovery import Recovery
 from samestep.protocol.leader.shards import shortfall
@@ -39,11 +40,12 @@ def starting(
     was |= {agent: first for agent, (first, _) in term.invitations.open.items()}
 
     def is_ready(heartbeat: Heartbeat) -> bool:
-        """A worker that waits in `join` is started again if it gets another rank."""
+        """A worker that waits in `join` may be started again if it gets another rank."""
         agent = heartbeat.machine.id
         if any(heartbeat.trust):
             return agent in term.members and heartbeat.step == plan.start
-        return heartbeat.activity.joining and was.get(agent) == will_be[agent]
+        keeps = agent in was and keeps_start(term.roster.policy, was[agent], will_be[agent])
+        return heartbeat.activity.joining and keeps
 
     behind = tuple(agent for agent in plan.needy if not is_ready(term.roster.heartbeats[agent]))
     rest = [each for each in machines if each.id not in behind]

@@ -41,5 +41,5 @@ class Invitations:
 
     def expire(self, members: Collection[int], policy: Policy, now: float) -> None:
         is_stale = now - self._renewed_at > _DEADLINES * policy.deadline_s
-        if is_stale or any(agent in members for agent in self.open):
-            self.open = {}
+        rest = {agent: ranks for agent, ranks in self.open.items() if agent not in members}
+        self.open = {} if is_stale or (rest != self.open and not policy.pool) else rest

@@ -52,7 +52,6 @@ class Roster:
         self._leaving: set[int] = set()
         self.notices: dict[int, float] = {}  # When each agent that has had notice will be gone,
         self.going: set[int] = set()  # and those members that the next view is to leave out.
-        self.tardy: set[int] = set()  # Spares of a pool that the next view is not to wait for.
         self.unstarted: set[int] = set()  # See `unstarted.py`. They are out until the next commit.
 
     def hear(self, heartbeat: Heartbeat, now: float) -> bool:
@@ -176,11 +175,10 @@ class Roster:
         `invites` means that the spares among them will have time to start the program.
         """
         left_out = self._left_out(members, wanted, resize) | self.going
-        if self.policy.pool and any(map(self._lives, members)):
+        if self.policy.pool and not invites and any(map(self._lives, members)):
             # It goes on at once with those that are left, and a spare comes in when it is ready.
             spares = (self.heartbeats[each.id] for each in self.spares(members))
             unready = {each.machine.id for each in spares if not each.activity.joining}
-            unready &= self.tardy if invites else unready
             without = self._fill(members, wanted, resize, left_out | unready | self.unstarted)
             if not isinstance(without, str) and not self._leaving:
                 return without
@@ -288,6 +286,9 @@ class Roster:
         vacant = [each for each in members if each.id not in staying]
         heirs = self._heirs(vacant, spares, asked=asked)
         places = [heirs.get(each, each) for each in members if each in heirs or each.id in staying]
+        if self.policy.pool and staying:  # A heir to rank 0 would start the program again.
+            first = next(at for at, each in enumerate(places) if each.id in staying)
+            places.insert(0, places.pop(first))
         others = [each for each in spares if each not in heirs.values()]
         places = seating.seat(places, others, max(goal - len(members), 0), self._is_sound)
         least = self.policy.min_machines or (1 if self.may_shrink and staying else wanted)

@@ -65,7 +65,6 @@ class Term:
         view = None if self.history.halt else self.history.view
         self.members = {machine.id: machine for machine in view.machines} if view else {}
         self.released: set[int] = set()  # Those that have left with notice in this view.
-        self.roster.tardy.clear()
         self.pace.enter_view(view)
         self.checkpoint_schedule.forget_all_but(self.roster.heartbeats)
 
@@ -105,15 +104,19 @@ class Term:
                 self.port.warn(f"the job keeps its size. To shrink it would need {machines}")
             return False
         before = self.invitations.open
-        self.invitations.invite(machines, self.members, self.port.now())
+        invited = machines
+        if roster.policy.pool and not resize:  # Those that it grows by are starting too.
+            all_in = roster.choose_machines(
+                members, self.wanted_machines, resize=True, invites=True
+            )
+            invited = machines if isinstance(all_in, str) or {*machines} - {*all_in} else all_in
+        self.invitations.invite(invited, self.members, self.port.now())
         for agent, _ in self.invitations.open.items() - before.items():
             self.reply(roster.heartbeats[agent], None)
-        is_time = self.invitations.are_ready(roster.heartbeats, roster.policy)
-        late = {x for x in self.invitations.open if not roster.heartbeats[x].activity.joining}
-        if is_time and late and roster.policy.pool:  # Those would hold up a step.
-            roster.tardy |= late if len(late) < len(self.invitations.open) else set()
-            return False
-        return is_time
+        if not roster.policy.pool:
+            return self.invitations.are_ready(roster.heartbeats, roster.policy)
+        new = [roster.heartbeats[x.id].activity.joining for x in machines if x not in members]
+        return all(new) or (resize and any(new))  # The others come in when they are ready.
 
     def note_sharing_fails(self) -> None:
         if self.sharing is not Sharing.FAILS:

@@ -48,7 +48,7 @@ class Directives:
                 if context.place is None and message.directive == context.directive:
                     first, world_size = message.invitation or (0, 0)
                     ranks = range(first, first + context.me.workers if world_size else 0)
-                    context.local_workers.prepare(ranks, world_size)
+                    context.local_workers.prepare(ranks, world_size, context.policy)
             case Evict() if context.view and message.view == context.view.number:
                 self._evict(message)
             case ListAgain(view, step) if (view, step) == (context.directive.view, context.step):

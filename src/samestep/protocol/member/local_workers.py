@@ -5,9 +5,9 @@ when one of them keeps dying at the same step.
 """
 
 from collections import Counter
-from functools import reduce
+from functools import partial, reduce
 
-from samestep.core.entries import LateMetrics, Start, StateSource, View
+from samestep.core.entries import LateMetrics, Policy, Start, StateSource, View
 from samestep.core.errors import SHORT_OF_MEMORY, Exit, with_traceback
 from samestep.core.messages.agents import Vote
 from samestep.core.messages.workers import Crashing, Done
@@ -15,6 +15,7 @@ from samestep.core.reduce.spec import Spec
 from samestep.core.reduce.tree import Spans, joined
 from samestep.protocol.agreement import require_same
 from samestep.protocol.halt import MustHalt
+from samestep.protocol.layout import keeps_start
 from samestep.protocol.leader.proofs import Evidence
 from samestep.protocol.member.dealer import Dealer
 from samestep.protocol.member.worker import Worker
@@ -110,8 +111,7 @@ class LocalWorkers:
         for local_rank, rank in enumerate(ranks):
             worker = self.all[local_rank]
             if worker.step is None:
-                # The code before `join` may have read RANK, so it cannot be given another rank.
-                fits = worker.rank == rank and not worker.exited
+                fits = keeps_start(view.policy, worker.rank, rank) and not worker.exited
             else:
                 usable = not worker.exited
                 if worker.run and worker.finished:  # It runs the program's end as it was told.
@@ -133,10 +133,11 @@ class LocalWorkers:
                 worker.weigh(Evidence.RESUMED)
         self.cut_short = lost if goes_on else set()
 
-    def prepare(self, ranks: range, world_size: int) -> None:
+    def prepare(self, ranks: range, world_size: int, policy: Policy) -> None:
         """On a spare, starts the workers that it is about to need, or ends those that it has."""
-        if [worker.rank for worker in self.all] != [*ranks] or world_size != self._world_size:
-            self._world_size = world_size
+        fits = len(self.all) == len(ranks) and (policy.pool or world_size == self._world_size)
+        self._world_size, had = world_size, (worker.rank for worker in self.all)
+        if not (fits and all(map(partial(keeps_start, policy), had, ranks))):
             self._start_all(ranks)
 
     def excuse(self, *, starting: bool, joining: bool) -> None:
