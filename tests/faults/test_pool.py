@@ -53,20 +53,23 @@ def test_a_loss_does_not_wait_for_a_spare_that_has_yet_to_start(make, fault_free
 @pytest.mark.parametrize("balance", [None, True])
 def test_a_machine_starts_the_program_once_and_holds_up_no_other(make, fault_free, balance):
     pool = make(Pool, pool="2-6", program=ENDLESS | {"balance": balance}, deadline=600).start()
-    machines = [pool.add() for _ in range(4)]
-    pool.has(4)
-    trap = pool.trap("starting", 0, 4)
+    machines = [pool.add() for _ in range(3)]
+    pool.has(3)
+    traps, slow = [pool.trap("starting", 0, rank) for rank in (3, 4)], set()
+    for trap in traps:
+        pool.add()
+        slow.add(pool.caught(trap))
     pool.add()
-    slow = pool.caught(trap)
-    pool.add()
-    pool.has(5, spares=1)
+    pool.has(4, spares=2)
     pool.kill(machines[0])
-    pool.has(4, spares=1)
+    pool.has(3, spares=2)
     pool.signal(signal.SIGTERM, machines[1])
-    pool.has(3, spares=1)
-    trap.release()
-    assert slow in [each.pid for each in pool.has(4).workers]
-    pool.until(lambda: slow in pool.passed("computing", who=3), "its slots, under its new rank")
+    pool.status(lambda status: len(status.agents) == 4 or any(x.leaving for x in status.agents))
+    for trap in traps:
+        trap.release()
+    pool.status(lambda status: (status.machines, len(status.agents)) == (4, 4))
+    assert slow < {each.pid for each in pool.has(4).workers}
+    pool.until(lambda: {*pool.passed("computing", who=2)} & slow, "slots under a new rank")
     stops_in_fixed_bits(pool, fault_free)
 
 
