@@ -68,8 +68,9 @@ def test_a_machine_starts_the_program_once_and_holds_up_no_other(make, fault_fre
     for trap in traps:
         trap.release()
     pool.status(lambda status: (status.machines, len(status.agents)) == (4, 4))
-    assert slow < {each.pid for each in pool.has(4).workers}
-    pool.until(lambda: {*pool.passed("computing", who=2)} & slow, "slots under a new rank")
+    ranks = {each.pid: each.rank for each in pool.has(4).workers}
+    assert slow < ranks.keys()
+    pool.until(lambda: all(x in pool.passed("computing", who=ranks[x]) for x in slow), "new RANKs")
     stops_in_fixed_bits(pool, fault_free)
 
 
