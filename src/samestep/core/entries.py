@@ -116,6 +116,8 @@ class Policy(Record, frozen=True):
     recover: Recover = Recover.LATEST
     keep_older: int = 0  # See `Retention.older`. Versions up to 0.4 kept none.
     # `--pool`: any number of machines from `min_machines` up will do, and they come and go.
+    # It is off because it needs fixed slots and a shared folder, and waits without limit for
+    # machines. Use it for preemptible ones. See journal/pool.md.
     pool: bool = False
 
     @property

@@ -35,6 +35,9 @@ def train(
     loss: LossFunction,
     clip: float | None = None,
     *,
+    # A machine then holds only its part of the optimizer's state. It is off because owners run each
+    # update twice, and clipping and bfloat16 get other bits. Turn it on when that state does not
+    # fit in a machine. See journal/sharded-step.md and journal/sharded-torch.md.
     shard: bool = False,
     copies: int = 3,
     round_sums: bool = False,  # See `Sharded` for what it gains, and why it is off.

@@ -59,8 +59,8 @@ class TrainerMixin(_Base):  # type: ignore[misc]
         self,
         *arguments: Any,
         slots: int | None = None,
-        balance: bool = False,
-        shard: bool = False,
+        balance: bool = False,  # See `join` for what it gains, and why it is off.
+        shard: bool = False,  # See `samestep.torch.train` for the same.
         copies: int = 3,
         extra_state: Any = None,
         **options: Any,

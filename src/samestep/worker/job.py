@@ -51,6 +51,9 @@ def join(
     epochs: int | None = None,
     steps: int | None = None,
     slots: GlobalBatch | None = None,
+    # The job then waits for no slow or lost machine. It is off because it needs fixed slots, costs
+    # memory and traffic, and lets a rank's passes lag or be lost. Turn it on when machines differ
+    # in speed, or often fail. See journal/balance.md and journal/followers.md.
     balance: bool = False,
 ) -> "Job":
     """Joins the job, and returns with its first `state`. The loop first restores that in place.
