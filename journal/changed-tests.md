@@ -177,12 +177,14 @@ It was independent of both changes. The scheduler's tests and the restore's were
 | `test_ranks_share_the_work_and_training_cannot_tell` | It was missed, and failed. Its program logged its rank, so the file's tests of faults shared no part either. It logs its pid now, and each record must be computed exactly once, which is stricter |
 | The six rows of the restore | Rightly outdated. `not carried.names` is less than empty bytes, and only the test of the teacher bounds the size. The visible generator no longer has to cause a doubt, but its hidden twin does |
 
-These changes have had no second reader:
+These changes were read later, [below](#a-last-reading):
 
 | Test | Change |
 | --- | --- |
 | `tests/open/test_body_and_pass.py`, and the case of `test_late_data.py` | They pass, and have moved to `test_data_that_is_read.py`. The open case now dies in the pass of its first change |
 | `test_no_job_ends_without_the_rows_that_a_rank_has_collected` | Its kill passes, in `test_keepers.py`. Its shrink wanted the rows, and now wants a refusal by name, and then the rows at the old size or with `--recover origin` |
+
+## A trainer's callbacks
 
 | Test | What changed |
 | --- | --- |
@@ -200,7 +202,7 @@ These changes have had no second reader:
 
 ## A true budget
 
-These are yet to be checked. See [the memory](sharded-memory.md).
+See [the memory](sharded-memory.md).
 
 | Test | Change |
 | --- | --- |
@@ -214,3 +216,31 @@ These are yet to be checked. See [the memory](sharded-memory.md).
 ## The full disk
 
 `SmallDisk.fill` opened every entry of `checkpoints/`, and failed on the new folder `programs/`. It now holds every file at any depth. No assertion changed.
+
+## A last reading
+
+It was independent of every change, and covered the diff since a4e8fe7d of each test that existed then, but for `test_restored_data.py`, which was read before. Nothing was run for it.
+
+| Change | Verdict |
+| --- | --- |
+| `test_body_and_pass.py`, and the case of `test_late_data.py` | Stricter. Both expected failures must now pass, with the same programs and results. The first has four more kinds of data. The second is in `test_carried_data.py` |
+| `test_no_job_ends_without_the_rows_that_a_rank_has_collected` | As strict for the kill. The shrink promises less than the expected failure asked, but loses no row. Where the job shrinks by itself, that refusal was [a bug](bugs/pool-halts-without-a-keeper.md) |
+| `test_ranks_share_the_work_and_training_cannot_tell` | Stricter |
+| `test_a_callback_that_no_variable_holds_keeps_its_data_over_a_resume` | As strict, with the same stop and count. A callback that is no `ExportableState` now meets only a kill there, which also restores it from a checkpoint |
+| `Cluster.reviewed`, and the two tests that wait for the copies | As strict. They wait for a condition, within the same time-out. No test now edits a module between an agent's first heartbeat and its copy |
+| The three messages with "step function" | As strict |
+| The time limit of a simulated sharded job | Looser, and rightly: 60 s were less than seed 98 had to compute. It follows from the seed's workload, and a hang still fails |
+| The other rows of "A true budget" | The gate's planted bug still breaks the bound of the test that it backs. `spoilt bodies are kept` is caught by its story, which passes without it. The two rows on room and the target were judged from their words alone, and follow the new budget |
+
+These had no row:
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `test_kills_a_lost_machine_and_a_resize_change_no_bit` | Its case with `balance` and no minimum is back, and may replay once, for a lone survivor at step 6. Its last trap holds any rank's slot at step 7, where it held rank 0's | The bits are checked as before. "No replay" now holds only with `--min-machines 4`, so a job that goes on without its successors is promised less |
+| `test_a_planted_bug_is_caught` | The search moved to `catching.py`. It no longer matches the hint on how to replay a seed. Some recorded seeds were renewed | As strict for the bugs: the same range, a crash does not count, and none of the earlier ones has left the search |
+| `test_a_finished_job_that_is_run_again_writes_a_lost_piece` | It was an expected failure | Stricter |
+| `test_the_readme_example_prints_what_the_readme_says` | It is `test_a_librarys_example_prints_what_its_page_says`, and has JAX's page too | As strict |
+| `test_two_functions_that_agree_on_the_common_part_are_not_mixed` | Its passing case is `test_two_functions_with_other_code_are_not_mixed` | As strict |
+| The outside check's nemesis | It replaces coordinators only under `--replace`, and only then always lets the first start settle | Earlier seeds draw the same faults |
+| `test_folders.py`, `COUNTS_ITS_WAITS`, `test_slurm_script.py`, the simulator's disks and ledger | New arguments, names and hooks | No assertion differs |
+| `tests/scheduling/gate.py` | A long test starts only after 1.5 s with idle cores, where it was 0.1 s | No test's limit changes, but the suite loads its host less |
