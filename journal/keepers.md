@@ -13,7 +13,8 @@ A script that was tried afterwards kept its best loss on rank 0 alone, and ended
 | A keeper's worker or machine is lost | A replay from the last checkpoint |
 | Its machine, or an earlier one, leaves with notice | The job saves first, so the replay is one step |
 | Its machine is late, under `balance` | The others cover for it |
-| The job would have no such rank | Exit 2, with the name. Rank 0 is there at any size |
+| A resize or a resume would leave no such rank | Exit 2, with the name. Rank 0 is there at any size |
+| The job shrinks by itself, and has no such rank | It goes on, and logs the name. [At first it exited](bugs/pool-halts-without-a-keeper.md) |
 
 | Other option | Why not |
 | --- | --- |

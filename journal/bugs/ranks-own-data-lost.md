@@ -5,10 +5,11 @@ The job exits 0, and the file lacks rows. 0.4.0 lost them at the kill too, but a
 
 **Cause.** A new worker gets only the state, and a checkpoint gives each rank only its own data.
 
-**Fix.** [The lowest rank that fills a container or an array is its keeper](../keepers.md). Its loss sends the job back to a checkpoint, and a size without it is refused by name.
+**Fix.** [The lowest rank that fills a container or an array is its keeper](../keepers.md). Its loss sends the job back to a checkpoint, and a resize or a resume to a size without it is refused by name.
 
 **What is left.** A replaced worker still begins afresh a plain number, unless it is rank 0's and some rank lacks it, and a list that a lower rank fills too, even with other rows. So does a keeper in a job with data that cannot be saved,
 or before a search has named its data. A replay at every fault would mend these, so they are a choice of cost, and not impossible.
+A job that [shrinks by itself](pool-halts-without-a-keeper.md) below a keeper's rank loses that data too, and logs its name.
 
 **Mended beside it.** A job of one that resumed on more workers gave each a copy of the rows that its step function had collected. Such a list now stays with its rank.
 

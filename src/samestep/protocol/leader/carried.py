@@ -58,7 +58,8 @@ def must_go_back(
         # With `balance`, a machine that is only late keeps its workers.
         lacks_saved |= len(kept) < len(members) and not (history.start and history.start.balance)
     if start > history.origin and (ranks := keepers(history, policy)):
-        lacks_saved |= not all(_stays(history, rank, members) for rank in ranks)
+        size = _size(each.machine for each in members)  # No replay helps a rank beyond it.
+        lacks_saved |= not all(_stays(history, rank, members) for rank in ranks if rank < size)
     return (lacks_saved and _is_guarded(policy)) or is_lost(history, policy, start, kept)
 
 
@@ -82,20 +83,35 @@ def moves_keeper(history: History, policy: Policy, leaving: Collection[int]) -> 
     """Whether a keeper's rank may go to another worker, once these agents have left."""
     machines = history.view.machines if history.view else ()
     before = takewhile(lambda machine: machine.id not in leaving, machines)
-    return max(keepers(history, policy), default=-1) >= sum(each.workers for each in before)
+    return max(keepers(history, policy), default=-1) >= _size(before)
 
 
-def check_size(history: History, policy: Policy, machines: Sequence[Machine]) -> None:
-    """Raises `MustHalt` if the job would go on without the rank that collects some data."""
-    size = sum(machine.workers for machine in machines)
-    gone = {name: rank for name, rank in history.checks.keepers.items() if rank >= size}
-    if gone and _is_guarded(policy) and policy.recover is not Recover.ORIGIN:
+def without_keeper(history: History, policy: Policy, machines: Sequence[Machine]) -> dict[str, int]:
+    """The data whose keepers' ranks these machines lack, with those ranks."""
+    if not _is_guarded(policy) or policy.recover is Recover.ORIGIN:
+        return {}
+    return {name: rank for name, rank in history.checks.keepers.items() if rank >= _size(machines)}
+
+
+def check_size(history: History, policy: Policy, machines: Sequence[Machine], wanted: int) -> None:
+    """Raises `MustHalt` if the user asks for a size without the rank that collects some data.
+
+    A job that shrinks by itself goes on, since chance may have made that rank a keeper.
+    """
+    old, size = history.view.job_machines if history.view else (), _size(machines)
+    is_resume = not policy.pool and {x.id for x in old}.isdisjoint(x.id for x in machines)
+    is_asked = len(machines) >= wanted and (wanted < len(old) or is_resume)
+    if is_asked and size < _size(old) and (gone := without_keeper(history, policy, machines)):
         raise MustHalt(
             Exit.USAGE,
             f"no rank below {min(gone.values())} collects {listed(gone)}, outside `state`, so a "
             f"job of size {size} would lose that. Resume with more workers, with --recover origin "
             "to rebuild it, or with --recover lossy. Rank 0 keeps such data at any size",
         )
+
+
+def _size(machines: Iterable[Machine]) -> int:
+    return sum(machine.workers for machine in machines)
 
 
 def _stays(history: History, rank: int, members: Sequence[Heartbeat]) -> bool:

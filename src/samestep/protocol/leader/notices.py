@@ -7,6 +7,7 @@ from samestep.core.entries import Entry, Policy, Recover, Start, StateSource, Tr
 from samestep.core.reduce.spec import spell
 from samestep.protocol.agreement import changes
 from samestep.protocol.history import History
+from samestep.protocol.leader.carried import without_keeper
 from samestep.protocol.leader.cover import may_cover
 from samestep.protocol.leader.proofs import rank_to_restart
 from samestep.protocol.overrides import overrides
@@ -59,6 +60,15 @@ def _about_keepers(history: History) -> str:
     )
 
 
+def _about_lost_keepers(gone: dict[str, int]) -> Iterator[str]:
+    if gone:
+        yield (
+            f"the job goes on without rank {spell(sorted({*gone.values()}))}, so what was "
+            f"collected there in {listed(gone)}, outside `state`, may be missing. Rank 0 keeps "
+            "such data at any size"
+        )
+
+
 def _about_unsaved(history: History, names: list[str]) -> str:
     words = (
         f"the program carries {listed(names)} from one pass to the next, outside `state`. "
@@ -85,6 +95,8 @@ def _about_entry(history: History, entry: Entry) -> Iterator[str]:
             f"the job goes on from step {entry.start} while new workers start. They run no "
             "pass until they have the state, so what only their ranks do there is missing"
         )
+    if isinstance(entry, View) and entry.policy:
+        yield from _about_lost_keepers(without_keeper(history, entry.policy, entry.job_machines))
     match entry:
         case Start():
             if found := changes(history):
