@@ -231,6 +231,8 @@ It was independent of every change, and covered the diff since a4e8fe7d of each 
 | The three messages with "step function" | As strict |
 | The time limit of a simulated sharded job | Looser, and rightly: 60 s were less than seed 98 had to compute. It follows from the seed's workload, and a hang still fails |
 | The other rows of "A true budget" | The gate's planted bug still breaks the bound of the test that it backs. `spoilt bodies are kept` is caught by its story, which passes without it. The two rows on room and the target were judged from their words alone, and follow the new budget |
+| `SmallDisk.fill` | As strict. It holds every file that it held before, so the disk gets no room back |
+| `check_survivors`, in the outside check | Stricter. It only adds verdicts, and a test breaks each of its three |
 
 These had no row:
 
@@ -242,5 +244,6 @@ These had no row:
 | `test_the_readme_example_prints_what_the_readme_says` | It is `test_a_librarys_example_prints_what_its_page_says`, and has JAX's page too | As strict |
 | `test_two_functions_that_agree_on_the_common_part_are_not_mixed` | Its passing case is `test_two_functions_with_other_code_are_not_mixed` | As strict |
 | The outside check's nemesis | It replaces coordinators only under `--replace`, and only then always lets the first start settle | Earlier seeds draw the same faults |
+| The outside check of pools, with `--only notices` | It has one coordinator apart, where it had three, or the pool's own. See [the reason](outside-check-of-pools.md#wrong-guesses) | Narrower. Notices to a pool with its own coordinators are now checked only with time-outs of 4 s |
 | `test_folders.py`, `COUNTS_ITS_WAITS`, `test_slurm_script.py`, the simulator's disks and ledger | New arguments, names and hooks | No assertion differs |
 | `tests/scheduling/gate.py` | A long test starts only after 1.5 s with idle cores, where it was 0.1 s | No test's limit changes, but the suite loads its host less |
