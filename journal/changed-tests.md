@@ -247,3 +247,5 @@ These had no row:
 | The outside check of pools, with `--only notices` | It has one coordinator apart, where it had three, or the pool's own. See [the reason](outside-check-of-pools.md#wrong-guesses) | Narrower. Notices to a pool with its own coordinators are now checked only with time-outs of 4 s |
 | `test_folders.py`, `COUNTS_ITS_WAITS`, `test_slurm_script.py`, the simulator's disks and ledger | New arguments, names and hooks | No assertion differs |
 | `tests/scheduling/gate.py` | A long test starts only after 1.5 s with idle cores, where it was 0.1 s | No test's limit changes, but the suite loads its host less |
+
+The case `status-lists-lost-checkpoints` counts the entries of `checkpoints/`, which now has the folder `programs/` too, so its set-up fails. A copy that counts only `*.safetensors` holds.
