@@ -198,7 +198,7 @@ class _Process:
         while not answers.poll(_LOOK_EVERY_MS):
             waits = endless_waits(self._pid)
             if waits and waits == before and not answers.poll(0):
-                names = ", ".join(self._left_behind[:8]) or "none"
+                names = ", ".join(self._left_behind[-8:]) or "none"  # Libraries start theirs first.
                 raise ChildProcessError(  # The next worker's fork may find the lock free.
                     "`prepare` would wait for ever for a lock, a queue or a thread. The processes "
                     f"that run it lack the program's other threads ({names}), and keep any lock "
