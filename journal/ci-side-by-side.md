@@ -42,4 +42,4 @@ at step 0, for at least their time-out of 1.5 s. The test takes 14 s alone, and 
 
 So the failure itself was not reproduced, and the last guess is the only one with evidence. The gate let a test in after any tenth of a second with idle cores. A long test's
 load takes seconds to rise, and dips at each fault, so all of them got in. Spacing them 2 s apart only put the same load off by a minute. A long test now needs idle
-cores over 1.5 s. The test is unchanged. A failure's report now says how long tasks lacked cores, disk and memory during it, and how long the host held the cores back.
+cores over 1.5 s. The test is unchanged. Beside other work that fills the cores, a whole run then takes half an hour. A failure's report now says how long tasks lacked cores, disk and memory during it, and how long the host held the cores back.

@@ -31,3 +31,26 @@ Nothing wrong was committed, but the job would never have gone on, and it did no
 ## The second run
 
 **The question.** The budget has been mended on one host, where nothing dies of it. Do growth to 32 machines, a notice, a loss and a replay now fit?
+
+**They do.** It was one run of feeffe55, with the coordinators on machines of their own, and six for the store. [The manual](../docs/performance.md#16-billion-parameters) has the figures.
+
+| Step | Machines | Seconds | What happened |
+| --- | --- | --- | --- |
+| 0 | 15 | 255 | The start |
+| 1 | 15, and 17 that enter | 517 | Two ranks in turn missed the deadline, of 60 and then 120 s, and each time the step began again |
+| 2 | 32 | 131 | A checkpoint |
+| 3, 4 | 32 | 103, 98 | A machine got notice in step 4, and left a few seconds after its commit |
+| 5 | 31 | 115 | A checkpoint |
+| 6 | 30 | 166 | A machine was killed after 52 s |
+| 7 | 30 | 113 | All were killed after it |
+| 2, 3 again | 27 | 170, 113 | They came back with empty disks, and the job replayed by itself. We ended it there |
+
+The digest after three steps was that of the first run, which had 15 machines throughout. No process ran out of memory, and the peaks were 13.6 to 14.9 GiB.
+
+**What is left.**
+
+- A step takes twice the 51 s of the arithmetic. In the first run a slot's own time was most of that gap. Each gradient gets fresh pages, which seem dear on virtual machines, and a worker that waits for room does not overlap its sending. Neither was profiled.
+- The deadline is 60 s, and a donor computes nothing while it gives 3 GiB away. A retry then throws away all that was sent. This has no test yet.
+- The replay began at step 2, though `status` listed a checkpoint of step 5. We did not find out why.
+- The replay kept the 27 machines that had come first, and left five as spares.
+- The default float32 sums, real compute, a peer and a bad hour were not run.

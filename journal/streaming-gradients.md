@@ -69,7 +69,15 @@ Four machines of one slot, 0.14 GiB of float32 weights and links of 1,200 Mbit/s
 | After | 3.31, 8.95, 3.65 s | 1.15 to 1.19 GiB |
 
 The new path was slower in each pair. One of its steps took 18 s, and we did not find out whether the host was the cause. It does more work: a subtree is copied into memory of its own and
-then added, where the data threads used to add chunks from the cache. It needs timing on an idle host.
+then added, where the data threads used to add chunks from the cache. 
+On an idle host, a4e8fe7d and 013c7d6a ran in turn with `benchmarks/large.py --systems sharded --machines 8 --millions 100`, on links with no cap. The later one has the mended budget too.
+
+| | The median step of each run | The largest machine's peak |
+| --- | --- | --- |
+| Before | 2.15, 1.93, 2.05 s | 2.09, 2.20, 2.23 GiB |
+| After | 2.33, 2.12, 2.25 s | 1.81, 1.77, 1.74 GiB |
+
+So it costs a tenth of the time, and brings the peak under its goal of 1.84 GiB, with checkpoints only at the start and the end.
 
 ## Rounding at every node
 
