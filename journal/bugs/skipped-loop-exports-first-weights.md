@@ -1,4 +1,4 @@
-# A program that skips its loop wrote the first weights over its export (fixed)
+# A program that skips its loop wrote the first weights over its export (fixed in part)
 
 **Found by** running scripts in the style of 0.4.0's manual against [the later restore](../restoring-when-the-loop-begins.md). No release has it.
 

@@ -28,3 +28,12 @@ def test_a_first_step_that_is_only_shown_costs_a_finished_job_no_replay(shell):
     edit(shell, LOOP, f"print('from', job.first_step)\n    {LOOP}")
     run(shell)
     assert "from 12" in run(shell).out
+
+
+@pytest.mark.xfail(strict=True, reason="skipped-loop-exports-first-weights")
+def test_nor_does_a_program_that_skips_its_loop_because_it_has_restarted(shell):
+    write(shell, inside=EXPORT)
+    edit(shell, LOOP, f"{LOOP[:-1]} if not job.restarted else ():")
+    run(shell, workers=1)
+    shell.start("run", "--dir", "run", "--coordinators", 1, "train.py").process.wait()
+    assert {*(shell.folder / "exported").read_text().split()} == {"12.0"}
