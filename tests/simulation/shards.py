@@ -27,6 +27,7 @@ from samestep.core.messages.shards import (
     Writing,
 )
 from samestep.core.messages.workers import Admit, Committed, Contribution, Donate, Go
+from samestep.core.order.steps import slots_at
 from samestep.core.reduce.arithmetic import DTYPE_CODES, checksum
 from samestep.core.reduce.spec import Spec
 from samestep.core.shards.specs import GROUP, NORM, NORM_CALL, UPDATE_CALL, Specs
@@ -323,7 +324,8 @@ class ShardedJob(jobs.Job):
     def compute_alone_s(self):
         """Its workers take `compute_s` for each slot, and not for each claim."""
         slowness = max(each.slowness for each in self.homes.values())
-        return self.start.limit * (self.slots or 1) * self.compute_s * slowness
+        slots = sum(slots_at(self.slots, step) or 1 for step in range(self.start.limit))
+        return slots * self.compute_s * slowness
 
 
 class ShardFaults(StoreFaults):
