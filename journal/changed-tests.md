@@ -249,3 +249,8 @@ These had no row:
 | `tests/scheduling/gate.py` | A long test starts only after 1.5 s with idle cores, where it was 0.1 s | No test's limit changes, but the suite loads its host less |
 
 The case `status-lists-lost-checkpoints` counts the entries of `checkpoints/`, which now has the folder `programs/` too, so its set-up fails. A copy that counts only `*.safetensors` holds.
+
+## A note of a kept seat
+
+The rows of `test_a_note_holds_only_while_the_seat_was_kept` shared one database id. A guard deletes the other notes of its database, so a row that ran beside another could lose its note.
+Each row now draws its own id. No assertion changed.

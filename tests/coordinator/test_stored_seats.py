@@ -1,5 +1,6 @@
 """What a disk, its rollback guard and the shared folder keep of a changed set of coordinators."""
 
+import os
 import sqlite3
 from contextlib import closing
 
@@ -61,11 +62,12 @@ def test_a_ledger_whose_set_is_damaged_is_corrupt(tmp_path, harm):
 )
 def test_a_note_holds_only_while_the_seat_was_kept(tmp_path, noted, found, vouches):
     me = f"{tmp_path}:1"[-80:]
+    database = os.urandom(16)  # A guard deletes all notes of its database, in other tests too.
 
     def guard(moves):
         named = [[me if each == "a" else each for each in move] for move in moves]
         seats = changed(Seats.of([me, "b", "c"]), *named)
-        return closing(RollbackGuard(me, seats, tmp_path, bytes(16), 5, Position(4, 10)))
+        return closing(RollbackGuard(me, seats, tmp_path, database, 5, Position(4, 10)))
 
     with guard(noted) as first:
         first.write(5, Position(4, 10))
