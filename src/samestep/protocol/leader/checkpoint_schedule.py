@@ -75,6 +75,12 @@ class CheckpointSchedule:
         is_early = sooner and is_cheap and not self._failing_since
         return is_free and (is_early or abs(date - last) >= every_s)
 
+    def needs_check(self, step: int) -> bool:
+        """Whether no resume can use the newest checkpoint until this step's state is recorded."""
+        history = self._history
+        saved = (x for x in (*history.retention.kept, self.step or 0) if x < step)
+        return step == history.cursor and max(saved, default=0) > history.checks.provable
+
     def hasten(self) -> None:
         """Makes the next checkpoint due at once."""
         self._tried_at = -inf

@@ -4,13 +4,16 @@ A rank that is blocked in samestep is waiting for others, so it is never blamed,
 not count against it later. Nor is an attempt given up while any machine receives bytes. Each miss
 doubles the deadline, so a rank that is merely slow always gets its time in the end.
 
+A sharded step frees what it has sent, so a retry would only make a slow rank begin again. There a
+rank is late only once nothing has moved on its own machine for a deadline.
+
 If all ranks are at work, or some evaluate, there is no rank to compare with, and a hang looks just
 like slow work. Such ranks get far longer, and the work that their replacement ends is run again.
 One that computes, reads or writes is most likely not hung, but may spin, so it gets longer still.
 """
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 from samestep.core.entries import Policy
@@ -70,15 +73,26 @@ class Deadlines:
         cold: bool,
         saving: bool = False,
         stopping: bool = False,
+        sharded: bool = False,
+        slotless: Collection[int] = (),
     ) -> MissedDeadline | None:
         """Returns why the attempt should be given up, or None while it may go on.
 
         `heartbeats` are those that were sent during this attempt, and `everyone` says that each
         member has sent one. `cold` says that no live worker had the state that this view began
         with. With `saving`, the step waits only for its checkpoint, so all ranks may well be idle.
-        With `stopping`, ranks that all prepare get no longer than other silent ones.
+        With `stopping`, ranks that all prepare get no longer than other silent ones. The agents
+        that are `slotless` wait for a whole step, which shows no lag.
         """
-        miss = self._lag(heartbeats, policy, everyone=everyone and not saving, cold=cold)
+        waits = (x.activity.waited_s for x in heartbeats if x.machine.id not in slotless)
+        miss = self._lag(
+            heartbeats,
+            policy,
+            max(waits, default=0.0),
+            everyone=everyone and not saving,
+            cold=cold,
+            sharded=sharded,
+        )
         if everyone and not miss:
             miss = self._silence(heartbeats, policy, cold=cold and not stopping)
         for each in heartbeats:
@@ -89,9 +103,15 @@ class Deadlines:
         return miss
 
     def _lag(
-        self, heartbeats: Sequence[Heartbeat], policy: Policy, *, everyone: bool, cold: bool
+        self,
+        heartbeats: Sequence[Heartbeat],
+        policy: Policy,
+        waited_s: float,
+        *,
+        everyone: bool,
+        cold: bool,
+        sharded: bool,
     ) -> MissedDeadline | None:
-        waited_s = max((heartbeat.activity.waited_s for heartbeat in heartbeats), default=0.0)
         # A rank may lag in some work, such as an evaluation. The time spent waiting for that must
         # not count against the step that follows.
         unhurried = any(heartbeat.activity.unhurried for heartbeat in heartbeats)
@@ -115,6 +135,7 @@ class Deadlines:
             for heartbeat in heartbeats
             if waited_s - max(self._excused_s, self._blameless_s[heartbeat.machine.id])
             > allowed_s(heartbeat)
+            if not sharded or heartbeat.activity.quiet_s > allowed_s(heartbeat)
             for rank in heartbeat.activity.busy
         }
         if late:

@@ -176,6 +176,8 @@ class Monitor:
         term, cold = self._term, self._view.source is not StateSource.LIVE
         if term.directive.step < self._view.ahead:  # New workers run steps that have ended before.
             heartbeats = _without_waits(heartbeats)
+        counts = term.directive.counts if term.directive.action is Action.RUN else None
+        places = (at for at, count in enumerate(counts or ()) if self._view.shards and not count)
         if miss := term.deadlines.review(
             heartbeats,
             term.roster.policy,
@@ -183,6 +185,8 @@ class Monitor:
             cold=cold,
             saving=saving,
             stopping=term.stop_requested,
+            sharded=term.history.sharding is not None,
+            slotless={self._view.machines[place].id for place in places},
         ):
             self.fault = miss.reason
             order = Evict(self._view.number, miss.evict, miss.repeat)

@@ -437,6 +437,7 @@ class Running:
             or matched < ahead <= step
             or (step == self._self_test_step and (not term.balances or may_leave_one(self._view)))
             or term.recorded_state(step) is not None
+            or (term.checkpoint_schedule.needs_check(step) and not cover.owes_passes)
             or (term.balances and cover.must_check(step)),
             pass_done=rerun or (step < ended and not decisive),
             last=step == history.limit,
