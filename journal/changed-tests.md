@@ -254,3 +254,7 @@ The case `status-lists-lost-checkpoints` counts the entries of `checkpoints/`, w
 
 The rows of `test_a_note_holds_only_while_the_seat_was_kept` shared one database id. A guard deletes the other notes of its database, so a row that ran beside another could lose its note.
 Each row now draws its own id. No assertion changed.
+
+## A machine with another protocol exits by itself
+
+`test_what_shows_before_a_machine_has_a_place_costs_no_view` killed that machine. It now requires that the machine exits 2.

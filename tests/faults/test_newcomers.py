@@ -4,6 +4,7 @@ import pytest
 
 from samestep.core.errors import Exit
 
+from .cluster import SAMESTEP, flags
 from .pools import ENDLESS, Pool, stops_in_fixed_bits
 
 pytestmark = pytest.mark.slow
@@ -59,10 +60,20 @@ def test_what_shows_before_a_machine_has_a_place_costs_no_view(make, fault_free)
     other = pool.add(**with_hook(pool, "version"))
     for name in other, "coordinator-*":
         pool.logs("runs another version of samestep", name)
-    pool.kill(other)
+    assert pool.exit_code(other) == Exit.USAGE
     status = pool.has(2)
     assert status.view == view and len(status.turned_away) == 5
     stops_in_fixed_bits(pool, fault_free)
+
+
+def test_a_machine_with_another_protocol_exits_and_says_why(make):
+    pool = make(Pool, pool="2-3", program=ENDLESS).start()
+    odd = with_hook(pool, "version")
+    own = flags(pool.where | {"dir": pool.folder / "bare", "machines": 1})
+    pool.spawn("bare", [*odd["prefix"], *SAMESTEP, "agent", *own, pool.script])
+    for name in pool.add(**odd), "bare":
+        assert pool.exit_code(name) == Exit.USAGE
+        assert "same release" in pool.log(name) and "its protocol is" in pool.log(name)
 
 
 @pytest.mark.parametrize("balance", [None, True])

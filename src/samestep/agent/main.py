@@ -175,6 +175,8 @@ class Agent:
                 elif now - led_at > patience.CUT_OFF_S:
                     why = f"no leader has answered for {patience.CUT_OFF_S:g} s"
                     self.leave(ExitOrder(Exit.UNAVAILABLE, why))
+                elif now - led_at > patience.OTHER_VERSION_S and (why := self.network.refusal):
+                    self.leave(ExitOrder(Exit.USAGE, why))
                 member.tick()
                 self.workers.tend()
             exit_order = self._exit_order.result()

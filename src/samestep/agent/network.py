@@ -27,6 +27,7 @@ from samestep.core.messages.following import Piece
 from samestep.core.messages.peers import BetweenAgents, FromPeer, Greeting
 from samestep.core.seats import Seats
 from samestep.protocol.member.member import NOTHING, Member
+from samestep.transport.handshake import version_refusal
 from samestep.transport.link import Link
 from samestep.transport.memory import Bytes
 from samestep.transport.tcp import Endpoint, RedialingLink, own_host, split_address
@@ -95,6 +96,12 @@ class TcpNetwork:
     @property
     def has_leader(self) -> bool:
         return self._unanswered <= _MISSED_REPLIES
+
+    @property
+    def refusal(self) -> str:
+        """Anybody can claim another version, so an agent that has had a leader ignores that."""
+        links = () if self._member.context.directive.term else self._coordinator_links.values()
+        return version_refusal([each.problem * (not each.connected) for each in links])
 
     def close(self) -> None:
         self._loop.remove_reader(self._server.fileno())

@@ -41,6 +41,7 @@ from samestep.system.event_loop import SteadyClock
 from samestep.system.linux import too_many_files
 from samestep.system.paths import Location, locate
 from samestep.transport.access import read_secret
+from samestep.transport.handshake import version_refusal
 
 log = logging.getLogger(__name__)
 
@@ -358,6 +359,9 @@ class Supervisor(ABC):
                 stopping_s += patience_s * self.stopping
                 self._stop_alone(stopping_s)
                 unled_s = 0.0 if self.client.has_leader else unled_s + patience_s
+                why = version_refusal([each.waiting_for for each in error.coordinators])
+                if why and unled_s >= patience.OTHER_VERSION_S and not self._saw_leader:
+                    self.finish(RunResult(Exit.USAGE, why))
                 if unled_s > patience.CUT_OFF_S:
                     why = (
                         f"for {patience.CUT_OFF_S:g} s, {error}. The job may have ended or gone on"

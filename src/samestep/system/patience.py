@@ -8,6 +8,8 @@ PATIENCE_S = 15.0
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.05, 1.0
 CUT_OFF_S = 600.0
 """A host gives up on its job when it has been cut off for so long."""
+OTHER_VERSION_S = 10.0
+"""Or after this, if it finds another release's coordinators, which may be about to exit."""
 
 
 def tries() -> Iterator[int]:

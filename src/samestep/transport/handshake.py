@@ -11,6 +11,7 @@ gets nothing that depends on the secret.
 import hmac
 import os
 import re
+from collections.abc import Sequence
 
 from nacl import bindings
 from nacl.exceptions import CryptoError
@@ -29,6 +30,14 @@ _PROOF_BYTES = 32
 OTHER_VERSION = "the other end runs another version of samestep"
 """How the reason begins, if that is why a link has failed."""
 _WRONG_SECRET = "the other end holds a different secret"
+
+
+def version_refusal(problems: Sequence[str]) -> str:
+    """Why no leader can answer, if most coordinators' links have failed for their version."""
+    others = [each for each in problems if each.startswith(OTHER_VERSION)]
+    if 2 * len(others) <= len(problems):
+        return ""
+    return f"the coordinators cannot be used: {others[0]}. Run the same release on every machine"
 
 
 class Handshake:
