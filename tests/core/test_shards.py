@@ -40,6 +40,13 @@ def stock_of(placement, pool):
     return stock
 
 
+def owned(placement, lengths):
+    loads = Counter()
+    for size, places in zip(lengths, holders(placement), strict=True):
+        loads[places[0]] += size
+    return loads
+
+
 def weight(pieces):
     return sum(LENGTHS[piece] for piece in pieces)
 
@@ -80,14 +87,16 @@ def test_every_piece_has_its_copies_and_the_load_is_even(seed):
     for _ in range(8):
         copies = draw.choice([3, 3, 3, 1, 2])
         placement = place(dict(enumerate(pool)), copies, lengths, before, stock)
-        loads, held = Counter(), Counter()
+        loads, held = owned(placement, lengths), Counter()
         for size, places in zip(lengths, holders(placement), strict=True):
             assert len(set(places)) == len(places) == min(copies, len(pool))
-            loads[places[0]] += size
+            assert loads[places[0]] <= min(loads[each] for each in places) + size
             held.update(dict.fromkeys(places, size))
-        share = 1.2 * sum(lengths) / len(pool)
+        even, first = sum(lengths) / len(pool), place(dict(enumerate(pool)), copies, lengths)
+        assert max(owned(first, lengths).values()) <= max(even + 100, 900)
+        share = 1.2 * even  # Only a placement that was mended may be so uneven.
         assert max(loads.values()) <= max(share + 100, 900)
-        assert max(held.values()) <= share * min(copies, len(pool)) + 100
+        assert max(held.values()) <= math.ceil(share * min(copies, len(pool)))
         before, stock = (placement, pool), stock_of(placement, pool)
         assert place(dict(enumerate(pool)), copies, lengths, before, stock) == placement
         pool = draw.sample(pool, draw.randint(1, len(pool))) + machines(draw.randint(0, 6), zones)

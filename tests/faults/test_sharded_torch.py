@@ -7,6 +7,7 @@ import pytest
 import samestep
 from samestep.core.entries import StateSource, View
 
+from .cluster import stat
 from .test_sharded import Sharded
 
 pytestmark = pytest.mark.slow
@@ -61,7 +62,10 @@ def test_kills_a_lost_machine_and_a_resize_change_no_bit(
     in_body, in_pass, lost, resized = (job.trap(*place) for place in places)
     job.kill(job.start().caught(in_body))
     job.kill(job.caught(in_pass))
-    job.restart(job.parent_of(job.caught(lost)))
+    machine = job.parent_of(job.caught(lost))
+    came = {pid for x in ("slot", "committed") for step in range(6) for pid in job.passed(x, step)}
+    heirs = [pid for pid in came - {*job.passed("committed", 0)} if stat(pid)[0] not in "XZ"]
+    job.restart(machine)
     job.caught(resized)
     job.resize(2)
     job.reviewed()
@@ -69,9 +73,10 @@ def test_kills_a_lost_machine_and_a_resize_change_no_bit(
     result = job.result()
     assert result == unbroken(**program)
     went_back, views = job.went_back_to(), job.ledger(View)
-    if balance and not least:  # It may replay once, to check the only worker that is not new.
+    print("HEIRS", heirs, went_back)
+    if balance and not least and not heirs:  # One worker alone is left that ran the pass of step 5.
         replays = [each for each in views[1:] if each.source is not StateSource.LIVE]
-        assert [(each.survivor, each.ahead) for each in replays] in ([], [(3, 6)])
+        assert [(each.survivor, each.ahead) for each in replays] == [(3, 6)]
     else:
         assert went_back == []
     losses = [row["loss"] for row in result.model["metrics"]]

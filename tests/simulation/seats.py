@@ -3,8 +3,6 @@
 Those that lose a seat keep running, with their disks, and may be given any seat later.
 """
 
-from math import inf
-
 from samestep.core.seats import Seats
 from samestep.protocol.consensus.election import Candidate
 from samestep.protocol.consensus.log import Log
@@ -51,7 +49,7 @@ class SeatHost(Host):
 
 class Seated(Scribe):
     def __init__(self, ledger, host):
-        self.among = host.seats.number
+        self.among, self._void_term = host.seats.number, None
         super().__init__(ledger, host)
 
     def first_list(self):
@@ -74,12 +72,20 @@ class Seated(Scribe):
     def write(self, write):
         if write.voter and write.outline.proposal:
             require(write.outline.length == write.outline.openings[-1][1], "an entry follows it")
-        # One that was paused may yet win an earlier term, in which it can commit nothing.
-        is_opening = isinstance(self.node.role, Candidate) and write.outline.term == write.promised
-        if is_opening and write.promised > self.ledger.last_terms.get(self.among, inf):
-            later = self.ledger.sets[self.among + 1]
-            require(write.outline.proposal == later, "a set that has ended takes entries again")
+        role, later = self.node.role, self.ledger.sets[self.among + 1 :]
+        is_opening = isinstance(role, Candidate) and write.outline.term == write.promised
+        if is_opening and later and write.outline.proposal != later[0]:
+            # One that was paused may yet hear that it had won a term before the set's last.
+            is_late = role.ballot in self.ledger.overtaken
+            require(is_late, "a set that has ended takes entries again")
+            self.world.note("overtaken term won", self.address)
+            self._void_term = write.promised
         super().write(write)
+
+    def receive(self, sender, message):
+        super().receive(sender, message)
+        if isinstance(role := self.node.role, LogLeader) and role.ballot.term == self._void_term:
+            require(role.reported is None, "a set that has ended reports entries again")
 
     def _work(self):
         super()._work()
@@ -93,7 +99,7 @@ class Pool(Ledger):
         self.sets, self._minority = [Seats.of(self.addresses[:size])], size // 2
         self.hosts = {address: SeatHost(address, self.sets[0]) for address in self.addresses}
         self.zeal = world.random.choice([0.1, 0.3, 1])
-        self.last_terms = {}  # By a set's number, the term in which the next came into force.
+        self.overtaken = set()  # Ballots that had begun when a later term ended their set.
         self.ballots = {}  # The number of each one's set.
         self._begun = set()  # The changes that may yet come into force.
         self._empty = {}  # The change by which each got a seat that it has yet to fill.
@@ -141,7 +147,7 @@ class Pool(Ledger):
         require(len(holders + excused) > self._minority, "most of those who stay lack the change")
         self.world.note("leader replaced" if old == coordinator.address else "replaced", old, new)
         self.world.events["seat regained"] += any(new in each.addresses for each in self.sets)
-        self.last_terms[seats.number - 1] = coordinator.node.log.outline.term
+        self.overtaken |= {x for x in self.ballots if x.term < coordinator.node.log.outline.term}
         self.sets.append(seats)
         self._empty.pop(old, None)
         self._empty[new], self._begun = seats.number, set()
