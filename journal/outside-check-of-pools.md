@@ -19,7 +19,7 @@ pieces with those of one worker and of a fork, and replays. Kills meet moves and
 
 ## Wrong guesses
 
-- **A second call of the body is a retry.** When a machine enters a sharded job under `balance`, rank 0 computes slot 0 once more, for the newcomer to be compared with. That costs one slot, and the check now allows it once in such a step.
+- **A second call of the body is a retry.** Under `balance` a newcomer computes slot 0 as rank 0, for its proof. That was misread as a call of the old rank 0, and for a while the check allowed old workers one. It now allows only the newcomer's.
 - **A replay for the loss of one machine.** The source had been mended during that run, so a new worker and an old one differed, and the job rightly replayed. Run long checks from a copy.
 - **A time-out of 600 s only removes time-outs.** A pool with its own coordinators looks at its folder four times in a time-out, and forms a new set after three, even at a resume after a clean stop.
   So the check that has no time-outs has one coordinator apart.

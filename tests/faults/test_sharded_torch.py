@@ -49,22 +49,32 @@ def test_clipping_differs_from_torchs_only_by_rounding(unbroken):
 
 
 @pytest.mark.parametrize(
-    ("dtype", "balance", "least"),
-    [("float32", None, None), ("bfloat16", True, None), ("bfloat16", True, 4)],
+    ("dtype", "balance", "least", "is_spaced"),
+    [
+        pytest.param("float32", None, None, False, id="float32-None-None"),
+        pytest.param("bfloat16", True, None, False, id="bfloat16-True-None"),
+        pytest.param("bfloat16", True, 4, False, id="bfloat16-True-4"),
+        pytest.param("bfloat16", True, None, True, id="spaced"),
+    ],
 )
 def test_kills_a_lost_machine_and_a_resize_change_no_bit(
-    make, unbroken, capsys, dtype, balance, least
+    make, unbroken, capsys, dtype, balance, least, is_spaced
 ):
     """With `balance` and no `least`, no successor is waited for, so the faults can overlap."""
     program = {"dtype": dtype, "clip": 1.0}
     job = make(Gpt, machines=4, min_machines=least, program=program | {"balance": balance})
     places = ("computing", 2, 1), ("committed", 4, 2), ("computing", 6, 0), ("slot", 7, "any")
     in_body, in_pass, lost, resized = (job.trap(*place) for place in places)
+    gap = job.trap("committed", 2, 0) if is_spaced else None
     job.kill(job.start().caught(in_body))
-    job.kill(job.caught(in_pass))
+    if gap:  # The first successor gets time to start.
+        job.caught(gap)
+        job.reviewed()
+        gap.release()
+    job.kill(second := job.caught(in_pass))
     machine = job.parent_of(job.caught(lost))
-    came = {pid for x in ("slot", "committed") for step in range(6) for pid in job.passed(x, step)}
-    heirs = [pid for pid in came - {*job.passed("committed", 0)} if stat(pid)[0] not in "XZ"]
+    # A successor counts once its state has been compared after a pass, here by step 5's votes.
+    heirs = {*job.passed("committed", 4)} - {*job.passed("committed", 0), second}
     job.restart(machine)
     job.caught(resized)
     job.resize(2)
@@ -73,8 +83,7 @@ def test_kills_a_lost_machine_and_a_resize_change_no_bit(
     result = job.result()
     assert result == unbroken(**program)
     went_back, views = job.went_back_to(), job.ledger(View)
-    print("HEIRS", heirs, went_back)
-    if balance and not least and not heirs:  # One worker alone is left that ran the pass of step 5.
+    if balance and not least and not heirs:  # Rank 3 is a lone survivor.
         replays = [each for each in views[1:] if each.source is not StateSource.LIVE]
         assert [(each.survivor, each.ahead) for each in replays] == [(3, 6)]
     else:

@@ -101,23 +101,21 @@ def check_spells(history, spec):
 def retried(history, spell):
     """The steps that a worker began twice, after its first pass: before that it proves itself.
 
-    In a step that a new worker is in, an old one may repeat slot 0 once, to compare with.
+    A follower may give that proof later, by one call for slot 0, until it has had slots of its own.
     """
-    calls, proofs, with_new = collections.Counter(), set(), set()
+    calls, proofs = collections.Counter(), set()
     for who, events in history.files.items():
-        is_new = True
+        is_new, follows, worked_as = True, True, set()
         for event in events:
-            is_new &= not isinstance(event, Yielded)
-            if isinstance(event, Entered) and is_new:
-                with_new.add(event.step)
-            elif isinstance(event, Entered) and (who, event.step) in calls:
-                calls[who, event.step] += within(event, spell)
-            elif isinstance(event, Entered):
-                calls[who, event.step] = 0
-            elif isinstance(event, Began) and (event.rank, event.held) == (0, [0]):
-                proofs.add((who, event.step))
-    excused = {call for call in proofs if call[1] in with_new}
-    return sorted({call[1] for call, again in calls.items() if again > (call in excused)})
+            if isinstance(event, Yielded):
+                is_new, follows = False, follows and (event.step, event.rank) not in worked_as
+            elif isinstance(event, Entered) and not is_new:
+                calls[who, event.step] += (who, event.step) in calls and within(event, spell)
+            elif isinstance(event, Began) and event.held:
+                worked_as.add((event.step, event.rank))
+                if follows and (event.rank, event.held) == (0, [0]):
+                    proofs.add((who, event.step))
+    return sorted({call[1] for call, again in calls.items() if again > (call in proofs)})
 
 
 def replayed(history, spell):

@@ -30,6 +30,18 @@ def twice(files):
     }
 
 
+def with_proofs(files):
+    """Each worker computes slot 0 once more in each step at which some worker began."""
+    firsts = {next((e.step for e in x if type(e) is Entered), 0) for x in files.values()}
+
+    def with_proof(event):
+        yield event
+        if type(event) in (Entered, Began) and event.step in firsts:
+            yield replace(event, rank=0, held=[0]) if type(event) is Began else event
+
+    return {who: [x for e in events for x in with_proof(e)] for who, events in files.items()}
+
+
 def changed(files, kind, **values):
     return {
         who: [replace(e, **values) if type(e) is kind else e for e in events]
@@ -59,6 +71,7 @@ def test_a_notice_costs_no_retry_and_a_falsified_record_is_noticed(tmp_path):
         ),
         ("copies", changed(files, Updated, machine="one")),
         ("smooth", twice(files)),
+        ("smooth", with_proofs(files)),
         ("no replay", changed(files, Began, replayed=True)),
     ]:
         assert rule in dict(pool_check.verdicts(false))

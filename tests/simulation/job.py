@@ -75,6 +75,7 @@ class Job:
         }
         self.ids, self.addresses_by_id = count(1), {}
         self.large = set()  # The view, step and spec of each reduction on the data path.
+        self._idle_s = self._computes_until = 0
         self.unseeded = False  # If so, each process draws another initial state.
         self.splits_grad = False  # If so, `grad` travels as two keys, which may be packed.
         self.by_hand = False  # If so, agents learn their run's number from a leader.
@@ -85,6 +86,14 @@ class Job:
         prepare(self)
         self.ledger.start()
         self.start_agents()
+
+    def idle_s(self):
+        """For how long in all no worker has been computing."""
+        return self._idle_s + max(self.world.now - self._computes_until, 0)
+
+    def note_compute(self, duration_s):
+        self._idle_s = self.idle_s()
+        self._computes_until = max(self._computes_until, self.world.now + duration_s)
 
     def agents(self):
         processes = (self.world.processes.get(address) for address in self.homes)
@@ -424,7 +433,8 @@ def run_to_the_end(job, kind):
     faults = kind(job, budget=random.choice([2, 6, 15, 30]))
     world.run(6 * job.policy.machine_timeout_s, job.ended)
     faults.end()
-    limit_s = max(60 * max(job.start.limit // 10, 1), 1.5 * job.compute_alone_s)
+    usual_s, began, idle_s = 60 * max(job.start.limit // 10, 1), world.now, job.idle_s()
+    limit_s, rounds = max(usual_s, 1.5 * job.compute_alone_s), 1
     calm_view = history.view.number if history.view else 0
 
     def starts_again():
@@ -433,12 +443,14 @@ def run_to_the_end(job, kind):
         is_origin = job.policy.recover is Recover.ORIGIN and view and view.number > calm_view
         return is_origin and view.start == 0 < history.cursor and view.reason.startswith("resizing")
 
-    due = world.now + limit_s
     in_time = world.run(limit_s, lambda: job.ended() or starts_again())
     if in_time and not job.ended():  # Only the steps that are repeated get more time.
-        owed_s = limit_s * history.cursor / job.start.limit
-        in_time = world.run(due + owed_s - world.now, job.ended)
+        rounds += history.cursor / job.start.limit
+        in_time = world.run(began + rounds * limit_s - world.now, job.ended)
     require(in_time, f"no end after the faults ended: {job.stuck()}")
+    if world.now - began > rounds * usual_s:  # Only compute excuses that.
+        idle_s = job.idle_s() - idle_s
+        require(idle_s <= rounds * usual_s / 4, f"a late end, with no compute for {idle_s:.0f} s")
     halted = job.referee.ending.agents
     gone = world.run(5, lambda: all(each.machine.id not in halted for each in job.agents()))
     require(gone, "an agent outlived the job")

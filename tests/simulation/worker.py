@@ -232,6 +232,7 @@ class Worker(Process):
     def _resume(self):
         """The body yields a time to compute for, or None while it waits for a result."""
         if self._body and (duration_s := next(self._body, None)) is not None:
+            self.job.note_compute(duration_s)
             self._work(duration_s, self._resume)
 
     def _run(self, go):
