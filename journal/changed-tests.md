@@ -258,3 +258,17 @@ Each row now draws its own id. No assertion changed.
 ## A machine with another protocol exits by itself
 
 `test_what_shows_before_a_machine_has_a_place_costs_no_view` killed that machine. It now requires that the machine exits 2.
+
+## Five looser checks, made exact
+
+| Check | Was the old one wrong? | What is checked now |
+| --- | --- | --- |
+| No replay in `test_kills_a_lost_machine_and_a_resize_change_no_bit` | Yes, where three faults leave one compared worker: that replay is promised | It replays exactly once if no successor has run the pass of step 4, and otherwise never. The old workload took the first branch in 4 of 4 runs. The new case `spaced` took the second in 3 of 3 |
+| 60 s for a simulated sharded job | For one of 157 runs of `shards`, in which some worker computed for 66.7 of 67.4 s. But 12 had been given more time | A job that passes the old limit fails if no worker computed for a quarter of that limit. The most in those runs was 4.7 s. The cap of 1.5 times one worker's compute stays, and alone bounds repeated compute |
+| An owner has an even share and one piece | It contradicts [mending](placement.md#mending): 122 of the test's 320 placements break it | The old bound, for a first placement on each of those pools. No owner has more than one of its pieces above another holder of that piece. A machine holds 1.2 shares, with no piece on top |
+| `smooth`: no worker begins a step twice | Only for a follower, which may prove itself after its first pass. The exception for old workers came from a misread record: the newcomer makes that call, as rank 0 | An old worker repeats nothing. A record in which each repeats slot 0 passed before, and now fails |
+| `seats`: every term of an ended set has the change | Only for a candidate that hears late that it had won | That ballot must have begun before the set ended, in a lower term, and its leader must never report an entry. One of 300 seeds gets there |
+
+A wrong guess: a successor that has only run the pass of step 5 was thought to spare the replay. It does not, since no vote has compared its state yet.
+
+The new database ids in `test_a_note_holds_only_while_the_seat_was_kept` were read independently. Both guards of a row share one, so it is as strict.

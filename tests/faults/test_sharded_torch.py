@@ -7,7 +7,6 @@ import pytest
 import samestep
 from samestep.core.entries import StateSource, View
 
-from .cluster import stat
 from .test_sharded import Sharded
 
 pytestmark = pytest.mark.slow
