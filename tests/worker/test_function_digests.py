@@ -62,3 +62,23 @@ def test_a_tensor_that_the_function_reads_counts():
     pytest.importorskip("torch")
     assert len(digests("lambda part, x=__import__('torch').full([9], own): x")) == 2
     assert len(digests("lambda part, x=__import__('torch').ones(9).to_sparse(): x")) == 1
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        "[0] * 999 + [own]",
+        "[0] * 999 + [2**70 + own]",
+        "[0] * 999 + [{'a': np.full(3, own)}]",
+        "dict.fromkeys(range(999)) | {998: own}",
+        "np.append(np.zeros(999), own)",
+        "'a' * 9999 + str(own)",
+        "{own}",
+        "__import__('collections').deque([own])",
+        "([[k] * 200 for k in range(200)], args)",
+    ],
+)
+def test_all_of_a_large_value_counts_and_so_does_what_follows_it(value):
+    function = f"lambda part, x={value}: x.scale"
+    assert len(digests(function)) == 2
+    assert len(digests(function.replace("own", "1").replace("scale", "same"))) == 1

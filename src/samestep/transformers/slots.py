@@ -9,7 +9,7 @@ from samestep.state.tree import CONTAINERS, is_array
 from samestep.torch.body import LossFunction
 from samestep.transformers import tallies
 from samestep.transformers.callbacks import own_methods, run_by_passes
-from samestep.worker.function_digests import reads_digest
+from samestep.worker.function_digests import sampled_digest
 from samestep.worker.seeding import generators_kept, prepare_seed, seed_generators
 from samestep.worker.step import Part
 
@@ -34,7 +34,7 @@ class _Forked:
         return self._is_current
 
     def _digest(self) -> int:
-        return reads_digest([self._methods, [(x, attributes_of(x)) for x in self._objects]], 0)
+        return sampled_digest([self._methods, [(x, attributes_of(x)) for x in self._objects]])
 
 
 def slot_functions(trainer: Any, loader: Any) -> tuple[Callable[[Part], Any], LossFunction]:

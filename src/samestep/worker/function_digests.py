@@ -14,18 +14,24 @@ from pathlib import PosixPath
 from types import CodeType, FunctionType, MethodType, ModuleType
 from typing import Any
 
+import msgspec
 import numpy as np
+import xxhash
 
 from samestep.core.entries import digest_of
 from samestep.core.errors import UsageError
 from samestep.device.arrays import on_device
 from samestep.state.outside.census import has_identity, patiently
 from samestep.state.outside.changes import Reads
-from samestep.state.outside.kinds import attributes_of, is_own_code
-from samestep.state.tensors import imported_torch, view_of
+from samestep.state.outside.kinds import attributes_of, is_a, is_own_code
+from samestep.state.outside.parts.base import BASES, Elements, Items
+from samestep.state.outside.samples import Sampler
+from samestep.state.outside.saved import Saved
+from samestep.state.tensors import imported_torch, is_tensor, view_of
 from samestep.system.own_code import is_own
 
 _MOST_ITEMS, _MOST_VALUES, _MOST_DEPTH, _MOST_CHARACTERS = 256, 20_000, 12, 4096
+_FEW_ITEMS = 8  # Those that a whole walk follows, once it has met `_MOST_VALUES`.
 _RANK_NAMES = {"rank", "RANK", "LOCAL_RANK"}
 
 
@@ -43,9 +49,16 @@ def code_digest(function: Any) -> int:
 
 def reads_digest(function: Any, rank: int) -> int:
     """Of the program's code and the plain values that a call can reach, and the rank if named."""
-    walk = _Walk()
+    walk = _WholeWalk()
     walk.visit(function, 0)
     return digest_of((walk.found, rank if walk.names & _RANK_NAMES else None))
+
+
+def sampled_digest(value: Any) -> int:
+    """Like `reads_digest`, but of the first items only, so it is cheap enough for every step."""
+    walk = _Walk()
+    walk.visit(value, 0)
+    return digest_of(walk.found)
 
 
 def reached_by(function: Any) -> Reads:
@@ -69,6 +82,8 @@ def walk_from(function: Any) -> "Reach":
 
 class _Walk:
     """Of an object it follows only the attributes that the code so far has named."""
+
+    most_items = _MOST_ITEMS
 
     def __init__(self) -> None:
         self.found: list[object] = []
@@ -96,11 +111,11 @@ class _Walk:
         elif kind is property:
             yield value.fget
         elif issubclass(kind, dict):
-            yield from chain(*islice(dict.items(value), _MOST_ITEMS))
+            yield from chain(*islice(dict.items(value), self.most_items))
         elif issubclass(kind, tuple):
-            yield from islice(tuple.__iter__(value), _MOST_ITEMS)
+            yield from islice(tuple.__iter__(value), self.most_items)
         elif kind is list:
-            yield from value[:_MOST_ITEMS]
+            yield from value[: self.most_items]
         elif _plain(value) is None and _may_enter(value):
             for held in *map(vars, filter(is_own_code, kind.__mro__)), attributes_of(value):
                 yield from (held[name] for name in sorted(self.names & held.keys()))
@@ -120,6 +135,55 @@ class _Walk:
         for cell in function.__closure__ or ():  # A library's decorator keeps the function here.
             with suppress(ValueError):
                 yield cell.cell_contents
+
+
+class _WholeWalk(_Walk):
+    """It also digests the plain data that lies beyond the items which it follows."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._sampler = Sampler(Saved({}))
+        self._entered: dict[tuple[int, int], Any] = {}  # It holds them, so that no id is reused.
+
+    def visit(self, value: Any, depth: int) -> None:
+        self.found.append(plain := _plain(value))
+        if len(self.found) > _MOST_VALUES and plain is None:
+            self.most_items, key = _FEW_ITEMS, (id(value), len(self.names))
+            if key in self._entered and not is_a(value, tuple):  # Equal tuples may be one or two.
+                return
+            self._entered[key] = value
+        if (rest := self._rest(value)) is not None:
+            self.found.append(rest)
+        for each in self._inside(value) if depth < _MOST_DEPTH else ():
+            self.visit(each, depth + 1)
+
+    def _rest(self, value: Any) -> int | None:
+        if type(value) in (str, bytes) and len(value) > _MOST_CHARACTERS:
+            return self._of_items([value])
+        if is_a(value, BASES):
+            followed = self.most_items * (is_a(value, dict | tuple) or type(value) is list)
+            if (size := Items(value).size) <= followed:
+                return None
+            items = patiently(Items(value).all)
+            return self._of_items(items[followed:size] + items[size + followed :])
+        if is_a(value, np.ndarray) or is_tensor(value):
+            array = self._sampler.readable(value)
+            if array is None or array.dtype.hasobject:
+                return None
+            if array.size > _MOST_ITEMS or _plain(value) is None:
+                return self._sampler.digest(Elements(value))
+        return None
+
+    def _of_items(self, items: list[Any]) -> int:
+        total = xxhash.xxh3_64()
+        encoder = msgspec.msgpack.Encoder(enc_hook=lambda x: self._rest(x) or _plain(x))
+        for start in range(0, len(items), _MOST_ITEMS):
+            batch = items[start : start + _MOST_ITEMS]
+            try:
+                total.update(encoder.encode(batch))
+            except Exception:  # Such as a cycle, or a number of more than 64 bits.
+                total.update(encoder.encode(list(map(_plain, batch))))
+        return total.intdigest()
 
 
 class Reach(_Walk):

@@ -18,10 +18,11 @@ from samestep.state.outside.census import Census, Known
 from samestep.state.outside.changes import Change, Reads, Search
 from samestep.state.outside.links import Links, as_text
 from samestep.state.outside.parts import running
+from samestep.state.outside.parts.held import find_held, is_held
 from samestep.state.outside.preamble import Preamble, is_record
 from samestep.state.outside.relative import relative_counts
 from samestep.state.outside.restoring import VERSION, Load, Restore, share_of
-from samestep.state.outside.roots import Root, find_roots
+from samestep.state.outside.roots import Root, find_roots, stack_of
 from samestep.state.outside.samples import Sampler
 from samestep.state.outside.saved import Saved
 
@@ -64,7 +65,8 @@ class Carried:
 
         sampler = Sampler(Saved(values))
         self._relative = relative_counts()
-        roots, covered = find_roots(self._relative)
+        self._held = find_held(stack_of(find_roots(self._relative, {})[0]))
+        roots, covered = find_roots(self._relative, self._held)
         self._census.roots = known = {key: Known((key,), root.kind) for key, root in roots.items()}
         reached = self._census.take([(roots[x].value, known[x]) for x in roots], sampler, covered)
         self._links = Links(self._census, reached, [*firsts, *sampler.saved.by_name.values()])
@@ -104,11 +106,13 @@ class Carried:
 
     def links(self) -> str:
         """For a worker that copies this one's state."""
-        return as_text(self._links.find(find_roots(self._relative)[0], Saved(self._values)))
+        return as_text(
+            self._links.find(find_roots(self._relative, self._held)[0], Saved(self._values))
+        )
 
     def is_read(self) -> bool:
         """Whether the step function can reach data that a pass has changed, as things stand."""
-        self._search(whole=False)
+        self._search(whole=False, read=self._reads())
         return READ in self.names
 
     def save(self) -> bytes:
@@ -131,11 +135,11 @@ class Carried:
             )
         return data
 
-    def _search(self, *, whole: bool) -> tuple[Search, set[str]]:
-        roots, covered = find_roots(self._relative)
+    def _search(self, *, whole: bool, read: Reads | None = None) -> tuple[Search, set[str]]:
+        roots, covered = find_roots(self._relative, self._held)
         saved = Saved(self._values)
         search = Search(self._census, Sampler(saved), self._modules, whole=whole)
-        search.run(roots, covered)
+        search.run(roots, covered, read)
         links = {each.label: each for each in self._links.find(roots, saved)}
         search.changes = [*links.values(), *(x for x in search.changes if x.label not in links)]
         if whole:
@@ -160,6 +164,8 @@ class Carried:
         suspects = [x for x in changes if is_touched or x.label not in self._of_body]
         reads = self._reads() if suspects else Reads()
         read = {x.label for x in suspects if reads.cover(*search.owners[x.path], x.key)}
+        # Nothing shows what a library's code reads.
+        read |= {x.label for x in suspects if is_held(x.path)}
         if read <= self._of_body:  # Nothing else explains the touch, so a pass has changed these.
             self._of_body -= read
         for change in changes:

@@ -34,6 +34,7 @@ from samestep.state.outside.parts.base import (
     Kind,
     Parts,
 )
+from samestep.state.outside.parts.held import is_held
 from samestep.state.outside.plain import Node
 from samestep.state.outside.roots import Root
 from samestep.state.outside.samples import Sampler
@@ -109,8 +110,9 @@ class Search:
         self._todo: deque[Visit] = deque()
         self._reached: set[Known] = set()
 
-    def run(self, roots: dict[str, Root], covered: set[int]) -> None:
-        self._covered = covered
+    def run(self, roots: dict[str, Root], covered: set[int], read: Reads | None = None) -> None:
+        """What `read` reaches is compared in full, even if the search is not `whole`."""
+        self._covered, self._read = covered, read
         for key, (value, kind, name) in roots.items():
             is_new = key not in self._census.roots
             known = self._census.roots.setdefault(key, Known((key,), kind, is_late=True))
@@ -180,7 +182,11 @@ class Search:
             ):
                 return True
             digest = partial(self._sampler.digest, item, partial(self._reach, title, key, ()))
-            return self._whole and patiently(digest) != mark.digest
+            owners = id(visit.value), id(item)
+            is_read = self._read is not None and (
+                is_held(known.path) or any(each in self._read.objects for each in owners)
+            )
+            return (self._whole or is_read) and patiently(digest) != mark.digest
         except Exception:  # What cannot be compared is saved, or named.
             return True
 

@@ -64,6 +64,14 @@ def native_base(kind: type) -> Any:
     return next(filter(is_native, kind.__mro__))
 
 
+def is_resource(value: Any) -> bool:
+    """Whether it stands for more than its attributes."""
+    theirs = [each for each in type(value).__mro__ if not is_own_code(each)]
+    if any(name in vars(each) for each in theirs for name in _OF_A_RESOURCE):
+        return True
+    return is_ours(value) or is_a(value, NO_DATA) or type(value).__module__ == "logging"
+
+
 class Encoder:
     """Unless it is `whole`, it only tries a sample of each value, and its nodes are of no use.
 
@@ -198,11 +206,7 @@ class Encoder:
     def _object(self, value: Any) -> list[Node]:
         """A container, or an object that is nothing but its attributes."""
         kind, base = type(value), native_base(type(value))
-        theirs = [each for each in kind.__mro__ if not is_own_code(each)]
-        owns_more = any(name in vars(each) for each in theirs for name in _OF_A_RESOURCE)
-        if base not in NATIVE_BASES or kind is object or owns_more:
-            raise CannotSave
-        if is_ours(value) or is_a(value, NO_DATA) or kind.__module__ == "logging":
+        if base not in NATIVE_BASES or kind is object or is_resource(value):
             raise CannotSave
         if kind not in BASES and is_scratch(value):
             raise CannotSave

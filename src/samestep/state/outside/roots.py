@@ -10,7 +10,7 @@ from samestep.state.outside.frames import open_loops, running_frames
 from samestep.state.outside.hooks import global_hooks
 from samestep.state.outside.interpreter import IS_KNOWN
 from samestep.state.outside.kinds import living
-from samestep.state.outside.parts import iterators, objects, process, running
+from samestep.state.outside.parts import held, iterators, objects, process, running
 from samestep.state.outside.parts.base import HOOKS, Kind, Parts
 from samestep.state.outside.saved import Saved
 from samestep.state.tensors import is_tensor
@@ -38,7 +38,9 @@ class _OfState(Kind):
         return Parts(hooks, dict(saved.code))
 
 
-def find_roots(relative: Relative) -> tuple[dict[str, Root], set[int]]:
+def find_roots(
+    relative: Relative, named: Mapping[str, held.Named] = {}
+) -> tuple[dict[str, Root], set[int]]:
     """The roots, by keys that are the same in each process, and the ids that they stand for."""
     roots: dict[str, Root] = {}
     covered, counts = set[int](), Counter[str]()
@@ -65,9 +67,14 @@ def find_roots(relative: Relative) -> tuple[dict[str, Root], set[int]]:
         add(name, Root(counter, iterators.Wrapper(), name))
         covered.add(id(counter))
     is_in_body = any(is_own(frame.f_code) for frame in stack[len(frames) :])
-    add("process", Root(process.Stack(own, is_in_body), process.Process()))
+    add("process", Root(code_stack := process.Stack(own, is_in_body), process.Process()))
+    roots |= {key: Root(code_stack, kind, ".".join(kind.name)) for key, kind in named.items()}
     add("state", Root(None, _OfState()))
     return roots, covered
+
+
+def stack_of(roots: dict[str, Root]) -> process.Stack:
+    return next(root.value for root in roots.values() if type(root.value) is process.Stack)
 
 
 def _counters(frames: list[FrameType], relative: Relative) -> list[Any]:

@@ -31,6 +31,8 @@ from samestep.state.outside.saved import Saved
 from samestep.state.tensors import imported_torch
 from samestep.system.own_code import is_own
 
+Dotted = tuple[str, ...]
+
 
 class Stack(NamedTuple):
     frames: list[FrameType]  # The program's own, outside its step function.
@@ -212,17 +214,30 @@ def _attribute(owner: Any, name: str) -> Any:
 
 
 @lru_cache(256)
-def _targets(code: CodeType) -> list[tuple[str, ...]]:
+def _targets(outer: CodeType) -> list[Dotted]:
     """The dotted names whose last attribute this code, or a function in it, assigns somewhere."""
-    chains, stored, chain = set[tuple[str, ...]](), set[str](), tuple[str, ...]()
+    found = set[Dotted]()
+    for code in codes_in(outer):
+        stored = {each.argval for each in dis.get_instructions(code) if each.opname == "STORE_ATTR"}
+        for name in dotted_names(code):
+            found |= {name[: at + 1] for at in range(1, len(name)) if name[at] in stored}
+    return sorted(found)
+
+
+def codes_in(code: CodeType) -> list[CodeType]:
+    """It, and the functions in it."""
+    return [code, *(x for each in code.co_consts if type(each) is CodeType for x in codes_in(each))]
+
+
+@lru_cache(256)
+def dotted_names(code: CodeType) -> list[Dotted]:
+    """Each `a` or `a.b.c` of this code, in order."""
+    found: list[Dotted] = [()]
     for each in dis.get_instructions(code):
         if "LOAD_FAST" in each.opname or each.opname in _LOADS:
-            chain = (each.argval[-1] if type(each.argval) is tuple else each.argval,)
-        elif each.opname in ("LOAD_ATTR", "STORE_ATTR"):
-            stored.update([each.argval] * (each.opname == "STORE_ATTR"))
-            chain = (*chain, each.argval) if chain else ()
-            chains.add(chain)
+            found.append((each.argval[-1] if type(each.argval) is tuple else each.argval,))
+        elif each.opname in ("LOAD_ATTR", "LOAD_METHOD", "STORE_ATTR"):
+            found[-1] = (*found[-1], each.argval) if found[-1] else ()
         elif each.opname not in ("EXTENDED_ARG", "COPY"):  # `a.b += 1` has a `COPY` after `a`.
-            chain = ()
-    inner = (x for each in code.co_consts if type(each) is CodeType for x in _targets(each))
-    return sorted({*inner, *(each for each in chains if each and each[-1] in stored)})
+            found.append(())
+    return list(filter(None, found))

@@ -1,0 +1,202 @@
+"""What the program's running code names and a library holds: objects, dicts and descriptors.
+
+An object counts if that code names one of its methods, and it was all data when the loop began.
+A progress bar, a figure or a client holds more than data, and belongs to its process.
+See journal/bugs/unseen-data-lost-at-resume.md.
+"""
+
+import fcntl
+import os
+import stat
+from collections.abc import Iterator
+from contextlib import suppress
+from enum import Enum
+from inspect import getattr_static, isroutine
+from itertools import islice, pairwise
+from re import Pattern
+from types import BuiltinFunctionType, FunctionType, MethodDescriptorType, ModuleType
+from typing import Any
+
+from samestep.state.outside.encoding import is_resource, native_base
+from samestep.state.outside.interpreter import ABSENT
+from samestep.state.outside.kinds import attributes_of, is_a, is_scratch
+from samestep.state.outside.parts import containers, kind_of
+from samestep.state.outside.parts.base import BASES, MOST_ITEMS, PLACE, Items, Kind, Parts
+from samestep.state.outside.parts.objects import named, set_attribute
+from samestep.state.outside.parts.process import Dotted, Stack, codes_in, dotted_names
+from samestep.state.outside.parts.running import Gone, variables
+from samestep.state.outside.plain import NOT_PLAIN, plain_node
+from samestep.state.outside.saved import Saved
+
+_HELD = "held "  # The keys of these roots begin so.
+_NATIVE = "(native)"
+_MOST_VALUES = 2000
+_CONSTANTS = type, Enum, Pattern, FunctionType, BuiltinFunctionType
+_MOVES = {("os", "read"), ("os", "readv"), ("os", "lseek")}
+
+
+class Named(Kind):
+    """It looks its name up each time, so it keeps nothing alive."""
+
+    def __init__(self, depth: int, name: Dotted, first: Any) -> None:
+        self.name, self._depth, self._identity = name, depth, _identity(first)
+
+    def find(self, stack: Stack) -> Any:
+        """`ABSENT` once the name stands for something else."""
+        found = ABSENT
+        for frame in stack.frames[self._depth : self._depth + 1]:
+            found = _along(frame.f_globals | variables(frame), self.name)[-1]
+        return found if _identity(found) == self._identity else ABSENT
+
+
+class Table(Named):
+    """A dict of a library's module, such as `matplotlib.rcParams`."""
+
+    def read(self, value: Stack, saved: Saved) -> Parts:
+        return Parts(passages={"(table)": self.find(value)})
+
+
+class Descriptor(Named):
+    """As with any file, one that can be written to is the program's own affair."""
+
+    def read(self, value: Stack, saved: Saved) -> Parts:
+        number = self.find(value)
+        return Parts({PLACE: os.lseek(number, 0, os.SEEK_CUR)} if _is_read(number) else {})
+
+    def put(self, value: Stack, key: str, item: Any) -> None:
+        os.lseek(self.find(value), item, os.SEEK_SET)
+
+
+class Object(Named):
+    """Its parts are its attributes, and those of the objects that it began with."""
+
+    def __init__(self, depth: int, name: Dotted, first: Any) -> None:
+        super().__init__(depth, name, first)
+        todo, seen = [("", first)], {id(first)}
+        for prefix, owner in todo:
+            for key, item in _members(owner):
+                if _is_object(item) and id(item) not in seen:
+                    seen.add(id(item))
+                    todo.append((f"{prefix}{key}.", item))
+        self._inner = {prefix: _identity(owner) for prefix, owner in todo}
+
+    def read(self, value: Stack, saved: Saved) -> Parts:
+        found = {}
+        for prefix, owner in self._owners(value).items():
+            for name, item in _contents(owner).items():
+                if self._inner.get(f"{prefix}{name}.") != _identity(item):
+                    found[prefix + name] = item
+        return Parts(found, is_librarys=True)
+
+    def put(self, value: Stack, key: str, item: Any) -> None:
+        name = key.rpartition(".")[2]
+        if (owner := self._owners(value).get(key.removesuffix(name))) is None:
+            raise Gone
+        owner.__setstate__(item) if name == _NATIVE else set_attribute(owner, name, item)
+
+    def _owners(self, stack: Stack) -> dict[str, Any]:
+        todo = [] if (top := self.find(stack)) is ABSENT else [("", top)]
+        for prefix, owner in todo:
+            inner = ((f"{prefix}{name}.", x) for name, x in _members(owner))
+            todo += [(key, item) for key, item in inner if self._inner.get(key) == _identity(item)]
+        return dict(todo)
+
+
+def find_held(stack: Stack) -> dict[str, Named]:
+    """By keys that are the same in each process. Call it when the loop begins."""
+    found: dict[str, Named] = {}
+    seen = set[int]()
+    for depth, frame in enumerate(stack.frames):
+        names = [name for code in codes_in(frame.f_code) for name in dotted_names(code)]
+        for kind, name, value in _candidates(frame.f_globals | variables(frame), names):
+            if id(value) not in seen and _is_all_data(value):
+                key = f"{_HELD}{'.'.join(name)} in {frame.f_code.co_qualname}"
+                found[key] = kind(depth, name, value)
+            seen.add(id(value))
+    return found
+
+
+def is_held(path: tuple[str | int, ...]) -> bool:
+    return str(path[0]).startswith(_HELD)
+
+
+def _candidates(
+    scope: dict[str, Any], names: list[Dotted]
+) -> Iterator[tuple[type[Named], Dotted, Any]]:
+    for function, name in pairwise(names):
+        if function in _MOVES and _is_read(number := _along(scope, name)[-1]):
+            yield Descriptor, name, number
+    for name in sorted(set(names)):
+        for at, (owner, item) in enumerate(pairwise(_along(scope, name)), 1):
+            if is_a(owner, ModuleType) and not kind_of(owner):
+                if is_a(item, dict):
+                    yield Table, name[: at + 1], item
+            elif _is_object(owner) and isroutine(getattr_static(type(owner), name[at], None)):
+                yield Object, name[:at], owner
+
+
+def _along(scope: dict[str, Any], name: Dotted) -> list[Any]:
+    """The values of `a`, `a.b` and `a.b.c`. It runs no property."""
+    values = [scope.get(name[0], ABSENT)]
+    for each in name[1:]:
+        held = {} if is_scratch(values[-1]) else attributes_of(values[-1])
+        values.append(held.get(each, ABSENT))
+    return values
+
+
+def _identity(value: Any) -> tuple[type, int]:
+    return type(value), id(value)
+
+
+def _members(owner: Any) -> Iterator[tuple[str, Any]]:
+    """Its attributes, and the items of those that are small containers."""
+    for name, item in named(attributes_of(owner)).items():
+        yield name, item
+        if is_a(item, BASES) and Items(item).size <= MOST_ITEMS:
+            yield from ((f"{name}[{at}]", each) for at, each in enumerate(Items(item).all()))
+
+
+def _is_read(number: Any) -> bool:
+    with suppress(OSError, OverflowError):
+        if type(number) is int and stat.S_ISREG(os.fstat(number).st_mode):
+            return fcntl.fcntl(number, fcntl.F_GETFL) & os.O_ACCMODE == os.O_RDONLY
+    return False
+
+
+def _has_native_state(value: Any) -> bool:
+    methods = (vars(type(value)).get(name) for name in ("__getstate__", "__setstate__"))
+    return all(type(each) is MethodDescriptorType for each in methods)
+
+
+def _contents(value: Any) -> dict[str, Any]:
+    """A native state counts only as bytes. Any other is made anew, and so seems changed."""
+    state = value.__getstate__() if _has_native_state(value) else None
+    return named(attributes_of(value)) | ({_NATIVE: state} if type(state) is bytes else {})
+
+
+def _is_object(value: Any) -> bool:
+    """Whether it is a library's, and its attributes or its native state are all that it is."""
+    if plain_node(value) is not NOT_PLAIN or kind_of(value) or is_a(value, _CONSTANTS):
+        return False
+    if is_resource(value) or is_scratch(value) or type(value) is type(os.environ):
+        return False
+    return native_base(type(value)) is object or _has_native_state(value)
+
+
+def _is_all_data(value: Any) -> bool:
+    """It judges a container by its ends."""
+    todo, seen = [value], set[int]()
+    for each in islice(todo, _MOST_VALUES):
+        if id(each) in seen or plain_node(each) is not NOT_PLAIN or is_a(each, _CONSTANTS):
+            continue
+        seen.add(id(each))
+        if is_a(each, BASES):
+            todo += Items(each).ends()
+        elif _is_object(each):
+            try:
+                todo += _contents(each).values()
+            except Exception:  # A tokenizer with a part that is written in Python has no state.
+                return False
+        elif not containers.is_container(kind_of(each)):
+            return False
+    return len(todo) <= _MOST_VALUES

@@ -1,0 +1,75 @@
+"""What a library's method changes in an object that the program holds is there after a resume."""
+
+import pytest
+
+from samestep.core.carried import READ
+from tests.state.test_restored_data import program  # noqa: F401
+
+# ruff: noqa: F811
+
+WORDS = "import tokenizers as t; x = t.Tokenizer(t.models.WordLevel({'a': 0}, 'a'))\n"
+FAST = WORDS + "import transformers; x = transformers.PreTrainedTokenizerFast(tokenizer_object=x)"
+# What it needs, how a process begins, what a pass does once, and where that shows.
+CHANGES = {
+    "a list in it": (
+        "wsgiref",
+        "from wsgiref.headers import Headers; x = Headers()",
+        "x.add_header('a', 'b')",
+        "x.items()",
+    ),
+    "a number in it": (
+        "torch",
+        "import torch; a = types.SimpleNamespace()\n"
+        "a.x = torch.utils.data.DistributedSampler(range(9), 1, 0)",
+        "a.x.set_epoch(4)",
+        "list(a.x)",
+    ),
+    "an object in its list": (
+        "rich",
+        "from rich.table import Table; x = Table('a')",
+        "x.add_row('b')",
+        "x.row_count, *x.columns[0].cells",
+    ),
+    "a native tokenizer": ("tokenizers", WORDS, "k = x.add_tokens(['b'])", "x.encode('b').ids"),
+    "a tokenizer around one": ("transformers", FAST, "x.add_tokens(['b'])", "x('b').input_ids"),
+    "a module's dict": (
+        "heapq",
+        "vars(heapq).update(params={'k': 1})",
+        "heapq.params['k'] = 2",
+        "heapq.params",
+    ),
+    "a descriptor": (
+        "os",
+        "import os; x = os.open(__file__, os.O_RDONLY)",
+        "os.read(x, 3)",
+        "os.lseek(x, 0, os.SEEK_CUR)",
+    ),
+}
+
+
+@pytest.mark.parametrize("case", CHANGES)
+def test_a_change_is_restored_with_its_flag(program, case, monkeypatch):
+    library, first, change, shown = CHANGES[case]
+    pytest.importorskip(library)
+    monkeypatch.setattr("heapq.params", {}, raising=False)
+    inside = f"if n and not done: {change}; done = True\nsee({shown})"
+    program.write(f"{first}\ndone = False", inside).assert_resumes()
+
+
+def test_it_counts_as_read_by_the_step_function(program):
+    _, first, change, _ = CHANGES["a list in it"]
+    assert program.write(first, change).run().carried.names == (READ, "x")
+
+
+@pytest.mark.parametrize(
+    ("first", "change"),
+    [
+        ("import sched; x = sched.scheduler()", "x.enter(9, 1, print)"),
+        ("x = threading.Event()", "x.set()"),
+        ("import contextlib; x = contextlib.ExitStack()", "x.callback(int)"),
+        ("import sys", "sys.modules['held'] = types.ModuleType('held')"),
+    ],
+)
+def test_what_holds_more_than_data_is_left_to_the_process(program, first, change, monkeypatch):
+    monkeypatch.setitem(__import__("sys").modules, "held", pytest)
+    assert program.write(first, change).run().data[3] == b""
