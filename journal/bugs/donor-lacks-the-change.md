@@ -12,3 +12,28 @@ If the worker dies within that pass, every other process has seen the same bytes
 which needs the state before it, and so a checkpoint. That is `--recover origin`, or a replay at every fault. Such a step function depends on the rank, which the third rule forbids.
 
 **Tests.** `tests/interface/test_data_that_is_read.py`. `tests/open/test_late_data.py` is expected to fail.
+
+## An independent attempt to refute that
+
+**Verdict: the gap was wider than stated, and reached a correct program. That part is mended. The rest is costly to close and not impossible, so it stays a known issue.**
+
+Each job had four workers on real processes. The change came in pass 68, and rank 1 was killed.
+
+| Who changes what | Killed | Right | Before | Now |
+| --- | --- | --- | --- | --- |
+| Rank 1, a number | In that pass | 101.75 | 101.5 | Still open |
+| The same | In the next step's function | 101.75 | 101.5 | Still open |
+| The same | In the next pass | 101.75 | 101.75 | |
+| The same, with `--recover origin` | In that pass | 101.75 | 101.75 | |
+| **Every rank, one item of a list or an array of 100,000** | Three steps later | 120 | **115, with exit 0** | 120 |
+| Rank 1, that item | Three steps later | 105 | 100 | Still open |
+
+The fifth program breaks no rule. The watch reads 256 items, and the donor's search only sampled, so neither saw the change.
+
+**Fix.** The donor compares in full all that its step function reaches. That costs each copy of the state one reading of that data, as a checkpoint does.
+
+**What stands.** No process can learn of a change from a worker that dies in the pass that made it. But the job need not replay every program for that. It could go back only if the loop's code
+has an assignment to something that the step function reads. That was not built: it misses `rows.append(x)`, and a correct program that switches at step 100,000 would pay a replay for each fault before then.
+The last row would need all such data to be read on each side of every pass.
+
+**Tests.** The two with a table, in `tests/interface/test_data_in_libraries.py`. The second is expected to fail.

@@ -30,7 +30,7 @@ It would stop four correct programs to catch one of two wrong ones, so it was dr
 **Files, after all.** Once found data was [saved](../saving-carried-data.md) and no longer refused, naming those four did no harm. A checkpoint now has
 the place in each file that is being read, also behind `next`, gzip and `csv`, all of a `StringIO` or `BytesIO`, and each queue that no other thread has.
 
-**What is left, and why no fix is possible.** What only C code, the kernel or an installed library holds: the state of `rand()`, the offset of a bare
+**What was left, and why no fix seemed possible.** What only C code, the kernel or an installed library holds: the state of `rand()`, the offset of a bare
 descriptor, a cursor of SQLite, a `DataLoader`'s place.
 
 | Way | Why it does not close the gap |
@@ -41,7 +41,7 @@ descriptor, a cursor of SQLite, a `DataLoader`'s place.
 | Test the checkpoint | `samestep check` exposed a descriptor's offset and `rand()` when they acted at once, and passed an offset that first acts at step 50. Until then, that program gives the bits of a correct one, so no test of fewer steps tells them apart |
 | Replay from step 0 | It is exact, and is `--recover origin`. As a default it would cost each resume the whole run |
 
-So the manual has it as a limit.
+The last section has the present verdict.
 
 **Tests.** `KEPT` in `tests/state/test_restored_data.py`. `test_data_that_c_code_holds_is_kept`, in `tests/interface/test_carried_data.py`, passes for a
 queue and a file, and is a strict expected failure for a descriptor.
@@ -85,3 +85,36 @@ A move takes as long as reading those items did, and is given up after a minute.
 **What is left.** State that a call leaves inside C code, the kernel or a library, and that is not in the table. No mechanism can see all of that, by the table above: `rand()` and a descriptor's offset
 are the examples. Some of it could be seen and is not: what a library's method changes in its Python attributes, as `tokenizer.add_tokens` does, and an item that is assigned, as in `rcParams["k"] = v`. Comparing all of a
 library's objects would name each progress bar and logger. Assignments in a module of the program's that is not running the loop are not followed either.
+
+## A second independent attempt
+
+**Verdict: refuted for what a library shows to Python, and much of that is mended. It stands only for memory that has no reader, such as that of `rand()`.**
+The rest is costly and not impossible, so this stays a known issue.
+
+On real processes, `tokenizer.add_tokens` behind a flag gave 12 for 15 after a resume. A replaced worker lacked the word too.
+
+**Fix.** `parts/held.py` gives the search a root for each of these, if the running code names it. Each counts as read by the step function, since nothing shows what a library reads.
+
+| What | Its parts |
+| --- | --- |
+| A library's object whose method is named, and that is all data when the loop begins | Its attributes, those of the objects in it, and a native `__getstate__` that gives bytes. A fast tokenizer's words are in Rust, so attributes alone would not have mended the README's own example |
+| A dict of a library's module | Its items |
+| A read-only descriptor that goes to `os.read`, `os.readv` or `os.lseek` | Its offset |
+
+The objection was that each progress bar and logger would be named. They hold a lock, a stream or a `close`, and so are not all data.
+
+Seventeen programs with real libraries were resumed in one process. None was refused, and fifteen saw what the unbroken run saw. Those that carried something were `rcParams`, scikit-learn's
+scaler and SGD, a graph of NetworkX and a table of wandb. A table of Rich got its rows without their cells, so objects in small containers are now followed too. A `ConfigParser` is still lost, since it is not all data.
+
+**Cost.** Each search reads a native state. Six passes, each with a sample and a save, took 0.44 s of CPU with a tokenizer of 128,000 words, and about 0.05 s without. Those are single runs on a busy host.
+A pass that changes such an object now costs each new worker a replay from a checkpoint.
+
+| What is left | Could it be mended? |
+| --- | --- |
+| A C library's own memory | Not saved. `test_a_c_librarys_own_memory_survives_a_resume` gives 12 for 112, and is expected to fail |
+| The same behind a flag, where 0.4.0 replayed or refused | It could be refused again, for each flag whose branch calls a library. That also stops `if first: writer.add_graph(...)`, which is correct, so it was not built. **This is still worse than in 0.4.0** |
+| A library's globals that a function sets, as `jax.config.update` does, and a database's cursor | Yes, with a reader for each |
+| An object that holds more than data, or comes to, and one whose methods only another function names | In part. Half of an object may be worse than none |
+| A descriptor that is open for writing too | Yes, but a seek in a log that the new process has emptied would leave a hole. Its test is still expected to fail |
+
+**Tests.** `tests/state/test_held_objects.py` and `tests/interface/test_data_in_libraries.py`.

@@ -112,7 +112,7 @@ class Carried:
 
     def is_read(self) -> bool:
         """Whether the step function can reach data that a pass has changed, as things stand."""
-        self._search(whole=False, read=self._reads())
+        self._search(whole=False, in_full=self._reads())
         return READ in self.names
 
     def save(self) -> bytes:
@@ -135,11 +135,11 @@ class Carried:
             )
         return data
 
-    def _search(self, *, whole: bool, read: Reads | None = None) -> tuple[Search, set[str]]:
+    def _search(self, *, whole: bool, in_full: Reads | None = None) -> tuple[Search, set[str]]:
         roots, covered = find_roots(self._relative, self._held)
         saved = Saved(self._values)
         search = Search(self._census, Sampler(saved), self._modules, whole=whole)
-        search.run(roots, covered, read)
+        search.run(roots, covered, in_full)
         links = {each.label: each for each in self._links.find(roots, saved)}
         search.changes = [*links.values(), *(x for x in search.changes if x.label not in links)]
         if whole:
