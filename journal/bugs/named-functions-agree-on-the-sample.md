@@ -27,7 +27,7 @@ But the 257th item of a list can be read, and the digest missed more than this f
 So a table of 200 by 200 numbers hid a plain `args.scale` that came after it.
 
 **Fix.** `reads_digest` now takes in all of each array, tensor, text and container, and does not stop. A GPU's tensor goes through the state's digest, which was not tried on a GPU.
-The Trainer's check in each step keeps the cheap sample, as `sampled_digest`.
+The Trainer's check in each step keeps the cheap sample, as `sampled_digest`. A first version hung on a broadcast of a million by a million, so such a view is read by its memory.
 
 | The function reaches | CPU time for each named call, before | Now |
 | --- | --- | --- |
@@ -39,4 +39,4 @@ These are single runs on a busy host.
 
 **What is only costly.** A mapped file is not read. Nor are the attributes of an object, or the cells of a function, beyond the first 256 items of a container, or the first 8 once 20,000 values have been met. The walk ends at a depth of 12.
 
-**Test.** `test_all_of_a_large_value_counts_and_so_does_what_follows_it`. Its nine cases failed before.
+**Test.** `test_all_of_a_large_value_counts_and_so_does_what_follows_it`.

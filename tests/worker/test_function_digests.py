@@ -72,6 +72,7 @@ def test_a_tensor_that_the_function_reads_counts():
         "[0] * 999 + [{'a': np.full(3, own)}]",
         "dict.fromkeys(range(999)) | {998: own}",
         "np.append(np.zeros(999), own)",
+        "np.broadcast_to([[0], [own]], (2, 10**12))",
         "'a' * 9999 + str(own)",
         "{own}",
         "__import__('collections').deque([own])",

@@ -4,6 +4,7 @@ Neither runs any of the program's code. Equal digests do not prove that function
 unequal ones prove that their results differ. See journal/named-evaluations.md.
 """
 
+import ctypes
 import dis
 import inspect
 from collections.abc import Iterator
@@ -17,6 +18,7 @@ from typing import Any
 import msgspec
 import numpy as np
 import xxhash
+from numpy.lib.array_utils import byte_bounds
 
 from samestep.core.entries import digest_of
 from samestep.core.errors import UsageError
@@ -171,12 +173,15 @@ class _WholeWalk(_Walk):
             if array is None or array.dtype.hasobject:
                 return None
             if array.size > _MOST_ITEMS or _plain(value) is None:
-                return self._sampler.digest(Elements(value))
+                return _of_overlapping(array) or self._sampler.digest(Elements(value))
         return None
+
+    def _packable(self, value: Any) -> object:
+        return Items(value).all() if is_a(value, BASES) else self._rest(value) or _plain(value)
 
     def _of_items(self, items: list[Any]) -> int:
         total = xxhash.xxh3_64()
-        encoder = msgspec.msgpack.Encoder(enc_hook=lambda x: self._rest(x) or _plain(x))
+        encoder = msgspec.msgpack.Encoder(enc_hook=self._packable)
         for start in range(0, len(items), _MOST_ITEMS):
             batch = items[start : start + _MOST_ITEMS]
             try:
@@ -195,6 +200,16 @@ class Reach(_Walk):
         cells = value.__closure__ or () if type(value) is FunctionType else ()
         self.objects |= {id(each): each for each in (value, *cells, *type(value).__mro__)}
         return [each for each in patiently(lambda: [*self._inside(value)]) if has_identity(each)]
+
+
+def _of_overlapping(array: Any) -> int | None:
+    """A broadcast or a sliding window has far more elements than memory, so this reads that."""
+    if not on_device(array):
+        low, high = byte_bounds(array)
+        if array.nbytes > high - low:
+            memory = (ctypes.c_char * (high - low)).from_address(low)
+            return xxhash.xxh3_64_intdigest(memoryview(memory), array.size)
+    return None
 
 
 def _may_enter(value: Any) -> bool:
