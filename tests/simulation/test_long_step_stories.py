@@ -1,15 +1,21 @@
 """What a change of machines costs a sharded pool whose steps outlast the default deadline."""
 
+from functools import partial
+from unittest.mock import patch
+
 import pytest
 from msgspec.structs import replace
 
-from samestep.core.entries import Policy, StateSource
+from samestep.core.entries import Footprint, Policy, StateSource
+from samestep.core.messages.shards import Declared
 
 from .churn import ChurnAgent
-from .shards import ShardedJob, with_pieces
+from .departures import give_notice
+from .shards import LENGTHS, ShardDisk, ShardedJob, with_pieces
 from .world import World
 
 pytestmark = pytest.mark.slow
+GRADIENT = 4 * sum(LENGTHS)
 
 
 @pytest.fixture(autouse=True)
@@ -18,10 +24,18 @@ def disks():
         yield
 
 
+class SizedAgent(ChurnAgent):
+    def from_worker(self, worker, message, *data):
+        if isinstance(message, Declared):
+            footprint = Footprint(GRADIENT, message.state_bytes, GRADIENT, GRADIENT)
+            message = replace(message, footprint=footprint)
+        super().from_worker(worker, message, *data)
+
+
 class Pool(ShardedJob):
     """It has default options, and `first` of its machines take about 100 s over a step."""
 
-    AGENT, start_s = ChurnAgent, 5
+    AGENT, start_s = SizedAgent, 5
 
     def __init__(self, first, most, *, least=2, every_s=300, memory=0):
         self.present = [f"a{each}" for each in range(first)]
@@ -95,3 +109,112 @@ def test_a_replay_begins_at_the_last_checkpoint_though_states_are_seldom_compare
     job.start_agents()
     job.until(lambda: job.history.view.source is StateSource.CHECKPOINT)
     assert job.history.view.start == saved
+
+
+def test_one_donor_rests_where_a_snapshot_would_hold_every_machine_back():
+    job, slots = Pool(7, 10, memory=5 * GRADIENT), {}
+    job.reach(1)
+    job.add(7, 8, 9)
+    for agent in job.agents()[7:]:
+        swarm = agent.member.context.swarm
+        swarm.receive = partial(agent.after, 60, swarm.receive)
+    job.reach(2)
+    job.world.run(55)
+    for agent in job.agents()[:7]:
+        run = agent.member.context.local_workers.all[0].run
+        slots[agent.machine] = run.leaves_given // len(LENGTHS)
+        assert (run.assignment.proof is not None) == any(not first for first, _ in run.slots)
+    assert sorted(slots.values())[1] >= 4
+    assert [slots[each] for each in job.history.view.donors] == [0]
+    job.reach(5)
+    assert not job.faults and len(job.history.view.shards.placement.seats) == 10
+
+
+@pytest.mark.parametrize("change", ["loss", "join"])
+def test_a_second_change_does_not_make_a_newcomer_enter_again(change):
+    job = Pool(5, 7)
+    job.reach(1)
+    job.add(5)
+    job.reach(2)
+    job.add(*[6] * (change == "join"))
+    job.reach(3)
+    for agent in job.take(*[1] * (change == "loss")):
+        agent.die()
+    job.until(lambda: job.history.view.start == 3)
+    job.world.run(1)
+    assert job.world.processes["a5"].member.context.local_workers.all[0].run.slots
+    assert len(job.history.view.needy) == (change == "join")
+    job.reach(6)
+    assert len(job.history.view.shards.placement.seats) == len(job.agents())
+
+
+def test_a_notice_that_runs_out_while_pieces_move_costs_no_retry():
+    job = Pool(5, 5)
+    job.reach(1)
+    job.world.run(50)
+    (leaver,) = job.take(1)
+    leaver.member.take_notice(120)
+    for agent in job.agents():
+        swarm = agent.member.context.swarm
+        swarm.receive = partial(agent.after, 8, swarm.receive)
+    job.reach(2)
+    job.world.run(5)
+    assert leaver.alive  # Its copies still count, should another machine be lost.
+    leaver.die()
+    job.reach(3)
+    assert not job.faults
+
+
+def test_a_save_for_a_notice_to_all_overlaps_the_step():
+    job, put = Pool(4, 4, every_s=1e9), ShardDisk.put
+    job.reach(3)
+    job.world.run(20)
+    with patch.object(ShardDisk, "put", lambda disk, *given: disk.after(60, put, disk, *given)):
+        for agent in job.take(0, 1, 2, 3):
+            give_notice(job, agent, 120)
+        job.until(lambda: not job.agents())
+    job.add(0, 1, 2, 3)
+    job.until(lambda: job.history.view.source is StateSource.CHECKPOINT)
+    assert (job.history.view.start, job.history.cursor) == (3, 4)
+
+
+def test_a_lost_share_does_not_make_three_machines_write_all_the_pieces():
+    job = Pool(5, 5, every_s=150)
+    job.reach(1)
+    schedule, disk = job.ledger.leaders()[0].leader.term.checkpoint_schedule, job.agents()[4].disk
+    disk.save = lambda *_: None
+    job.until(lambda: schedule.step and schedule.step < job.history.cursor)
+    lost = schedule.step
+    job.take(4)[0].die()
+    job.until(lambda: (schedule.step or 0) > lost)
+    assert lost not in job.history.checkpoints and schedule.plan.split
+
+
+@pytest.mark.parametrize(("late_s", "steps_without"), [(6, 0), (30, 1)])
+def test_a_replay_takes_machines_that_come_late(late_s, steps_without):
+    job = Pool(6, 6, every_s=1e9)
+    job.reach(1)
+    job.ledger.leaders()[0].leader.term.checkpoint_schedule.hasten()
+    job.reach(6)
+    for agent in job.take(*range(6)):
+        agent.die()
+    job.world.run(60)
+    job.add(0, 1, 2, 3)
+    job.world.run(late_s)
+    job.add(4, 5)
+    job.until(lambda: {*job.history.view.machines} == {x.machine for x in job.agents()})
+    assert job.history.view.start == 2 + steps_without
+    job.reach(8)
+    assert len(job.faults) == 1 and len(job.history.view.shards.placement.seats) == 6
+
+
+def test_a_short_notice_late_in_a_step_costs_no_retry():
+    job = Pool(5, 5)
+    job.reach(4)
+    leader = job.ledger.leaders()[0].leader
+    job.compute_s = 6.5
+    job.world.run(leader._cover.lateness.usual_s - 18)
+    assert job.history.cursor == 4
+    give_notice(job, job.take(1)[0], 30)
+    job.until(lambda: len(job.history.view.machines) == 4)
+    assert job.history.view.start == 5
