@@ -120,6 +120,8 @@ def test_one_donor_rests_where_a_snapshot_would_hold_every_machine_back():
         swarm.receive = partial(agent.after, 60, swarm.receive)
     job.reach(2)
     job.world.run(55)
+    for agent in job.agents()[7:]:
+        del agent.member.context.swarm.receive
     for agent in job.agents()[:7]:
         run = agent.member.context.local_workers.all[0].run
         slots[agent.machine] = run.leaves_given // len(LENGTHS)

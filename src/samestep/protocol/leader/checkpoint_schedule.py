@@ -38,6 +38,8 @@ _LAST_HOPE_DEADLINES = 10  # For a silent writer, once the others have failed.
 _RETRY_S = 60.0  # From one try to the next, while they fail.
 # A job that saves sooner does so at most this many times as often, and for this share of its time.
 _SOONER, _SAVING_SHARE = 20, 0.02
+# Of split tries. In any other, a step waits while each writer fetches all the pieces.
+_SHARDED_RETRIES = 2
 
 
 class CheckpointSchedule:
@@ -261,7 +263,8 @@ class CheckpointSchedule:
         """A cause that stays, such as one machine's mount, spoils ever fewer of the tries."""
         if why := self.joining.failure(reports, sharers, policy.deadline_s, date):
             self._setback = f"the checkpoint of step {self.step} was not saved in shares: {why}"
-            self._unsplit, self._setbacks = 4**self._setbacks, self._setbacks + 1
+            lasting = self._setbacks - _SHARDED_RETRIES * bool(self._history.sharding)
+            self._unsplit, self._setbacks = 4**lasting if lasting >= 0 else 0, self._setbacks + 1
             self.joining.has_failed = True
             if not self.essential:  # Otherwise the step must stay open until the view has ended.
                 self.step, self._tried_at = None, -inf

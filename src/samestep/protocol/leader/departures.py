@@ -25,9 +25,11 @@ from samestep.core.shards.placement import holders
 from samestep.protocol.layout import contributors
 from samestep.protocol.leader.carried import is_needed_by_all, moves_keeper
 from samestep.protocol.leader.recovery import latest_restore, newest_checkpoint
+from samestep.protocol.leader.shards import are_whole
 from samestep.protocol.leader.term import Term
 
 _HAND_OVER_STEPS = 0.25  # What a machine needs after the commit, for its pass and its pieces.
+_PASS_STEPS = 0.1
 _WAITING_STEPS = 2  # With notice for so many more steps, it waits for a better moment.
 
 
@@ -83,7 +85,12 @@ def can_wait(term: Term, step_s: float) -> bool:
 def outlasts_notice(term: Term, step_s: float, elapsed_s: float) -> bool:
     """Whether a contributor is likely to be gone before this step ends."""
     left_s = _notice_s(term, but=term.directive.following)
-    return left_s < max(step_s - elapsed_s, 0.0) + _hand_over_s(term, step_s)
+    after_s = _hand_over_s(term, step_s)
+    staying = {x: each for x, each in term.roster.heartbeats.items() if x not in term.roster.going}
+    if term.history.sharding and are_whole(term.history, term.directive.step, staying):
+        # It has only its pass left, and the others would compute the whole step again.
+        after_s = max(_PASS_STEPS * step_s, term.roster.policy.heartbeat_s)
+    return left_s < max(step_s - elapsed_s, 0.0) + after_s
 
 
 def release(term: Term, step: int, *, is_short: bool = False) -> None:
@@ -148,9 +155,8 @@ def _is_source(term: Term, heartbeat: Heartbeat, step: int) -> bool:
         return False
     if machine in view.donors:
         return True
-    stock = view.shards.stock if view.shards else ()
-    given = next((each.pieces for each in stock if each.machine == machine), ())
-    return bool(given) and not _have_arrived(term, view, given)
+    held = heartbeat.pieces if view.shards and heartbeat.step == view.start else ()
+    return bool(held) and not _have_arrived(term, view, held)
 
 
 def _have_arrived(term: Term, view: View, pieces: tuple[int, ...]) -> bool:

@@ -9,6 +9,9 @@
 So it fetches the state and proves itself while the others compute one step, whose new weights it
 gets as they do. Nobody keeps a result for it. A machine that still has some workers stays in, with
 fewer slots until the new ones have entered. See journal/entering.md.
+
+Slots are summed in their order, so a donor that has no room for gradients beside its snapshot would
+hold every machine up. It then *rests*: it has no slots either. See journal/long-steps.md.
 """
 
 from collections.abc import Sequence
@@ -17,15 +20,17 @@ from itertools import accumulate
 from msgspec.structs import replace
 
 from samestep.core.entries import Machine, StateSource, View
-from samestep.core.messages.agents import Heartbeat
+from samestep.core.messages.agents import Heartbeat, Trust
+from samestep.core.shards.turns import in_turns
 from samestep.protocol.layout import keeps_start
 from samestep.protocol.leader.cover import Cover
 from samestep.protocol.leader.recovery import Recovery
-from samestep.protocol.leader.shards import shortfall
+from samestep.protocol.leader.shards import budget, shortfall
 from samestep.protocol.leader.term import Term
 from samestep.protocol.shared_slots import even_counts
 
 _GRAIN = 64
+_FOR_EACH_RESTING = 4  # So many other machines must have the state.
 
 
 def starting(
@@ -53,6 +58,49 @@ def starting(
     return behind if is_enough and not shortfall(history, rest) else ()
 
 
+def without_entered(term: Term, cover: Cover, plan: Recovery) -> Recovery:
+    """A machine whose workers have had a step committed is not trusted yet, but needs nothing."""
+    is_live = plan.source is StateSource.LIVE and not plan.ahead
+    if not (term.history.sharding and is_live and cover.is_on(plan.start)):
+        return plan
+    level = (each for each in term.member_heartbeats if each.step == plan.start and each.trust)
+    entered = {each.machine.id for each in level if min(each.trust) >= Trust.UPDATE_UNTESTED}
+    return plan._replace(needy=tuple(each for each in plan.needy if each not in entered))
+
+
+def with_few_donors(term: Term, cover: Cover, view: View) -> View:
+    """If they are to rest, each zone has one. However many it serves, it sends one copy."""
+    lasts = {each.zone: each for each in view.donors if each in view.machines}
+    few = replace(view, donors=tuple(lasts.values()))
+    return few if _resting(term, cover, few) else view
+
+
+def _resting(term: Term, cover: Cover, view: View) -> set[int]:
+    if not (view.needy and view.donors and _deals(cover, view, view.start)):
+        return set()
+    room = budget(term.history, view)
+    if room is None or room.rooms(room.width)[0] >= room.sending(room.width) + room.weights:
+        return set()
+    zones = {each.zone for each in view.machines if each.id in view.needy}
+    is_local = zones <= {each.zone for each in view.donors}
+    giving = {each.id for each in view.donors if each.zone in zones or not is_local}
+    others = {each.id for each in view.machines} - {*giving, *view.needy, *view.behind}
+    return giving if len(others) >= _FOR_EACH_RESTING * len(giving) else set()
+
+
+def _deals(cover: Cover, view: View, step: int) -> bool:
+    is_live = view.source is StateSource.LIVE and step >= view.ahead
+    return view.shards is not None and cover.is_allowed and is_live
+
+
+def best_witness(term: Term, view: View, dealt: Sequence[int]) -> int | None:
+    """The id of the machine that has slot 0. Any other would compute that after its own slots."""
+    if (room := budget(term.history, view)) is None:
+        return None
+    turns = zip(view.machines, in_turns(dealt, room.width), strict=True)
+    return next(machine.id for machine, spans in turns if spans and not spans[0][0])
+
+
 def is_due(term: Term, view: View) -> bool:
     """Whether a machine that is behind waits in `join`."""
     heard = map(term.roster.heartbeats.get, view.behind if view.shards else ())
@@ -61,14 +109,13 @@ def is_due(term: Term, view: View) -> bool:
 
 def counts(term: Term, cover: Cover, view: View, step: int) -> tuple[int, ...] | None:
     """Each place's slots, by its workers that have the state. None if all have."""
-    if view.shards is None or not cover.is_allowed or step < term.history.cursor:
+    if not _deals(cover, view, step):
         return None
-    if view.source is not StateSource.LIVE:
-        return None
+    idle = {*view.needy, *_resting(term, cover, view)} if step == view.start else ()
     able = []
     for machine in view.machines:
         heartbeat = term.roster.heartbeats.get(machine.id)
-        if machine.id in view.behind or (step == view.start and machine.id in view.needy):
+        if machine.id in view.behind or machine.id in idle:
             able.append(0)
         elif heartbeat is None:
             able.append(machine.workers)
@@ -82,7 +129,8 @@ def counts(term: Term, cover: Cover, view: View, step: int) -> tuple[int, ...] |
         for place, machine in enumerate(view.machines)
         if able[place]
     }
-    found = dict(zip(weighted, even_counts(term.history.slots, [*weighted.values()]), strict=True))
+    slots = recorded.slots if (recorded := term.recorded(step)) else term.history.slots
+    found = dict(zip(weighted, even_counts(slots, [*weighted.values()]), strict=True))
     return tuple(found.get(place, 0) for place in range(len(able)))
 
 

@@ -79,6 +79,7 @@ class RollCall:
         self._links_counted = False
         self._leavers = Leavers(self._began_at)
         term.checkpoint_schedule.cancel()
+        term.roster.step_s = cover.lateness.usual_s
         waiting = replace(term.directive, action=Action.WAIT, save=False, inquire=False)
         term.tell_all(replace(waiting, restart=rank_to_restart(term.history)))
         self._directive = term.directive
@@ -162,7 +163,9 @@ class RollCall:
         if starting := entering.starting(self._term, self._cover, machines, recovery):
             needy = tuple(each for each in recovery.needy if each not in starting)
             recovery, behind = recovery._replace(needy=needy), starting
-        return self._view(machines, recovery, leavers, behind)
+        recovery = entering.without_entered(self._term, self._cover, recovery)
+        view = self._view(machines, recovery, leavers, behind)
+        return entering.with_few_donors(self._term, self._cover, view)
 
     def _plan(self, machines: tuple[Machine, ...], *, patient: bool) -> Recovery | None:
         """Spares with bad links are tried only if nothing else is left but the initial state."""

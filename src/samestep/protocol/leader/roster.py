@@ -24,6 +24,7 @@ from samestep.protocol.leader import seating
 from samestep.protocol.leader.bad_links import BadLinks
 
 _QUIET_S = 2.0  # If no new agent has come for this long, no more are expected.
+_QUIET_STEPS = 0.1  # A pool that has lost every machine waits so long, up to a time-out.
 _NAMED_LINKS = 5
 _REMEMBERED_TIMEOUTS = 60  # An agent that is silent for so long is like one that never came.
 
@@ -40,6 +41,7 @@ class Roster:
         self.called_at = -inf  # The latest first call of an agent that had yet to be enrolled.
         self._callers: set[int] = set()
         self.links = BadLinks()
+        self.step_s = 0.0  # The usual step, if it is known.
         self.needs_checkpoint = False  # Whether a start from the initial state has just failed.
         # True with `balance`, where the survivors take over a lost machine's slots.
         self.may_shrink = False
@@ -247,6 +249,11 @@ class Roster:
     def _quiet(self) -> bool:
         return self._now - self._arrival_at >= _QUIET_S
 
+    @property
+    def _are_all_back(self) -> bool:
+        wait_s = min(_QUIET_STEPS * self.step_s, self.policy.machine_timeout_s) * self.policy.pool
+        return self._quiet and self._now - self._arrival_at >= wait_s
+
     def _unusable(self, members: Sequence[Machine]) -> set[int]:
         return self.links.unusable({each.id for each in members}, self.heartbeats.keys())
 
@@ -293,7 +300,7 @@ class Roster:
         places = seating.seat(places, others, max(goal - len(members), 0), self._is_sound)
         least = self.policy.min_machines or (1 if self.may_shrink and staying else wanted)
         floor = min(wanted, least, enough)
-        if len(places) < floor or (len(places) < goal and not staying and not self._quiet):
+        if len(places) < floor or (len(places) < goal and not staying and not self._are_all_back):
             sizes = spell({each.workers for each in vacant if each not in heirs})
             why = f", with --workers {sizes} so that no bit changes" if others and sizes else ""
             why += f" (--min-machines {goal} allows other sizes)" * bool(why and not staying)

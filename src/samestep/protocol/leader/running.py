@@ -134,6 +134,8 @@ class Running:
             if term.stop_requested and not (term.directive.check or self._all_voted):
                 self._nears_stop = True  # If every rank hears in time, the stop saves this step.
                 term.tell_all(replace(term.directive, check=True))
+            if term.stop_requested and term.saves_for_notice:
+                self._save_for_notice()
             self._resizing = term.roster.should_resize(self._view.machines, term.wanted_machines)
             self._resizing &= not term.roster.going
             self._resizing = self._resizing and term.prepare_next_view(resize=True)
@@ -254,6 +256,15 @@ class Running:
         term.unbegun = step
         return end
 
+    def _save_for_notice(self) -> None:
+        """A notice may not outlast the rest of a sharded step and then its checkpoint."""
+        term, step, schedule = self._term, self._term.directive.step, self._term.checkpoint_schedule
+        is_new = self._view.ahead < step == term.history.cursor and not self._tally.machines
+        is_free = schedule.step is None and not term.directive.save
+        if term.history.sharding and term.directive.action is Action.RUN and is_new and is_free:
+            schedule.begin(step, term.port.date(), essential=False)
+            term.tell_all(replace(term.directive, save=True, plan=schedule.plan))
+
     def _saves_replay(self, step: int, date: float) -> bool:
         """Whether a long replay is due for a checkpoint, from which a resume could go on."""
         term, policy = self._term, self._term.roster.policy
@@ -295,7 +306,7 @@ class Running:
                 return self._departure()
             if not departures.can_wait(term, self._cover.lateness.usual_s):
                 return self._departure()
-        if self._resizing and step == term.history.cursor:
+        if self._resizing and (step == term.history.cursor or self._grows_in_replay):
             return EndOfView(f"resizing to {term.wanted_machines} machines", resize=True)
         if step == term.history.cursor and shards.should_move(term.history, self._view):
             return EndOfView("to place the sharded state anew", planned=True)
@@ -309,6 +320,15 @@ class Running:
                 return EndOfView(f"the machine at {follower.address} went silent")
         is_free = step == term.history.cursor and not self._needs_all(step)
         return self._swap() if is_free else None
+
+    @property
+    def _grows_in_replay(self) -> bool:
+        """Machines enter a sharded pool without holding it up, and its replay takes minutes."""
+        term, view, policy = self._term, self._view, self._term.roster.policy
+        is_plain = self._self_test_step is None and not (view.ahead or term.history.matching.owed)
+        goes_on = policy.until is None and not term.stop_requested and self._cover.is_allowed
+        grows = policy.pool and term.wanted_machines > len(view.machines)
+        return view.shards is not None and is_plain and goes_on and grows
 
     def _has_leavers(self, step: int) -> bool:
         term = self._term
@@ -384,6 +404,8 @@ class Running:
             working = [
                 x for x in term.member_heartbeats if x.machine.id not in self._cover.following
             ]
+            best = self._counts and entering.best_witness(term, self._view, self._counts)
+            working.sort(key=lambda each: each.machine.id != best)
             self._witness = proofs.witness(self._view, working)
         # A witness that has not begun the step can hash slot 0 alone, which makes the proof short.
         is_short = not term.balances and self._witness == 0 and term.unbegun == step

@@ -10,6 +10,7 @@ from samestep.core.errors import Exit
 from samestep.core.messages.agents import Heartbeat
 from samestep.core.order.steps import slots_at
 from samestep.core.shards import room
+from samestep.core.shards.budget import Budget, Load, Sizes
 from samestep.core.shards.placement import holders, place
 from samestep.protocol.halt import MustHalt, other_cut
 from samestep.protocol.history import History
@@ -33,7 +34,8 @@ def placed(
     heartbeats = near if are_whole(history, view.start, near) else heard
     cut, stock = (sharding.copies, sharding.lengths), _stock(view.start, heartbeats)
     before = old.shards.placement if old.shards else place(possible_holders(old), *cut)
-    placement = place(_seats(history, view), *cut, (before, contributors(old, old.behind)), stock)
+    seats = _seats(history, view, heard)
+    placement = place(seats, *cut, (before, contributors(old, old.behind)), stock)
     machines = contributors(view, view.behind)
     moving = {
         piece
@@ -45,6 +47,10 @@ def placed(
     for piece, places in enumerate(holders(placement)):
         for each in places:
             left[machines[each]].discard(piece)
+    # A source that goes silent ends the view, so one with notice gives only what no other has.
+    going = {x for x in stock if heartbeats[x.id].notice_s is not None} - {*view.machines}
+    lasting = set[int]().union(*(has for each, has in stock.items() if each not in going))
+    stock |= {each: stock[each] - lasting for each in going}
     sources = (Stock(x, (*sorted(has & moving | left.get(x, set())),)) for x, has in stock.items())
     shards = Shards(sharding.tensors, placement, tuple(each for each in sources if each.pieces))
     return replace(view, shards=shards)
@@ -90,6 +96,18 @@ def shortfall(history: History, machines: Sequence[Machine]) -> str:
     return lack and f"the sharded state does not fit on {len(machines)}: a machine has {lack}"
 
 
+def budget(history: History, view: View) -> Budget | None:
+    """About what the agents find for the view's first step. None if the sizes are not known."""
+    sizes, sharding, machines = history.footprint, history.sharding, contributors(view, view.behind)
+    memory = min((each.memory for each in machines if each.memory), default=0)
+    if not (sizes and sharding and view.shards and memory):
+        return None
+    load = Load.of(sharding.lengths, view.shards.placement, machines, view.shards.stock)
+    shape = sharding.copies, history.slots, len(machines), max(x.workers for x in machines)
+    gradient = Sizes.of(sharding)
+    return Budget(memory, gradient.leaf, sizes.state, gradient, *shape, load)
+
+
 def is_at_risk(history: History, view: View) -> bool:
     """Whether this view has just left pieces with one holder, which only a checkpoint can back."""
     if view.shards is None or view.shards.placement.copies == 1 or len(history.recent_views) < 2:
@@ -117,11 +135,12 @@ def weakest_copies(history: History, heartbeats: Iterable[Heartbeat]) -> int | N
     return min(least, sharding.copies)
 
 
-def _seats(history: History, view: View) -> dict[int, Machine]:
+def _seats(history: History, view: View, heard: Mapping[int, Heartbeat]) -> dict[int, Machine]:
     """With `balance` nobody is to wait for a machine that enters, so it owns nothing at first."""
     assert history.sharding is not None and history.start is not None
     seats = possible_holders(view)
-    settled = {place: each for place, each in seats.items() if each.id not in view.needy}
+    trusted = {agent for agent, each in heard.items() if each.holds == view.start} - {*view.needy}
+    settled = {place: each for place, each in seats.items() if each.id in trusted}
     is_entry = history.start.balance and view.source is StateSource.LIVE and not view.ahead
     is_entry &= len(settled) >= history.sharding.copies
     return settled if is_entry and not shortfall(history, [*settled.values()]) else seats

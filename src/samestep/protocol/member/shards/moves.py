@@ -47,7 +47,8 @@ class Moves:
         self._step, self._changed, self._is_over = pieces.step, changed, False
         is_start = pieces.step == view.start
         self._stock = view.shards.stock if view.shards and is_start else ()
-        self._copies = Counter(piece for each in self._stock for piece in each.pieces)
+        staying = (each for each in self._stock if each.machine in view.machines)
+        self._copies = Counter(piece for each in staying for piece in each.pieces)
         self._keepers = view.donors if view.source is StateSource.CHECKPOINT and is_start else ()
         self._file = view.start, view.state_digest or 0
         self._has_file = bool(self._keepers) and (me in view.donors or me.id not in view.needy)
@@ -64,7 +65,7 @@ class Moves:
         for label in self._swarm.asked:
             if label.kind in (TO_HOLD, TO_SAVE) and label.step == self._step:
                 self._serve(label)
-        # Those with the fewest copies come first.
+        # Those with the fewest copies on members come first.
         missing = sorted(self._pieces.missing if self._step else (), key=self._copies.__getitem__)
         for piece in [x for x in missing if x not in self.asked][: AT_ONCE - len(self.asked)]:
             self._fetch(piece)
