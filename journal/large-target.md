@@ -54,3 +54,8 @@ The digest after three steps was that of the first run, which had 15 machines th
 - The replay began at step 2, though `status` listed a checkpoint of step 5. We did not find out why.
 - The replay kept the 27 machines that had come first, and left five as spares.
 - The default float32 sums, real compute, a peer and a bad hour were not run.
+
+## A rehearsal on 8 machines
+
+**The question.** Where does a step's time go on these machines? One host cannot say, since its pages and its network cost far less. Eight machines with one copy of the
+state and 72 slots each do a machine's work of the target: nine slots, 3 GiB of weights, and about as much state.
