@@ -11,6 +11,8 @@ costs a fault no replay, and no longer turns covering off. No byte more travels.
 The restore is at the first `next`, and not at the call that makes the loop, since a program may read the state between the two. `train(shard=True)`
 replaces the optimizer's `state`, so it now does that after the restore, and its refusals come with the first step.
 
+[A later decision](first-and-last-state-in-join.md) has changed what follows for workers with another first state, or with no step left.
+
 ## Ranks that build different first states
 
 At step 0 all ranks get rank 0's state in `join`, as before, so no digest changes. A later worker has only the one that it built. The ledger has the digest

@@ -7,9 +7,11 @@ export had 0 for 12. The job then exited 2, but the file was gone.
 
 **Cause.** The refusal of a program that never asks for a step comes at the program's end.
 
-**Fix.** A worker that begins with no step left ends at its first read of `job.first_step`, if the source compares that value, subtracts it or begins a `range` with it. The job goes back, and the
-next worker has a step to run. Going back at every such read needs no source, but would cost each progress bar a replay of a finished job. Restoring at that read would give the code before the loop the last state.
+**Fix.** A worker with no step left, also after a `break`, [has the last state from `join` on](../first-and-last-state-in-join.md), on whatever ground it skips its loop.
 
-**Limit.** A program that skips its loop on another ground, such as `job.restarted`, is still refused only at its end.
+**What is left.** A resumed program that skips its loop *while steps are left* runs on with the first state, and exits 2 at its end. Under 0.4.0 it had
+half-trained weights, and could not end the job either. Take two programs that both begin with `if job.restarted: save(w)`. One then exits, and the other goes on to its loop.
+The first should save the restored weights and the second the first ones, but up to the end of `save` they do the same. Only a run with the wrong state could tell them apart, and
+each fault of every job would pay for that second start. Likewise, only the loop restores data from outside `state`, since its variables may not exist before.
 
-**Tests.** `tests/interface/test_no_step_left.py`.
+**Tests.** `tests/interface/test_no_step_left.py`. Its last test is expected to fail.

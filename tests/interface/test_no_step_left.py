@@ -30,10 +30,45 @@ def test_a_first_step_that_is_only_shown_costs_a_finished_job_no_replay(shell):
     assert "from 12" in run(shell).out
 
 
+@pytest.mark.parametrize("ground", ["job.restarted", "os.path.exists('exported')"])
+@pytest.mark.parametrize("steps", [12, 20])
+def test_nor_does_a_program_that_skips_the_loop_of_a_finished_job(shell, ground, steps):
+    write(shell, loop="if n == 11: break" * (steps > 12), inside=EXPORT, steps=steps)
+    edit(shell, LOOP, f"{LOOP[:-1]} if not {ground} else ():")
+    for _ in range(2):
+        assert result(run(shell, workers=1)) == 12
+    assert (shell.folder / "exported").read_text().split() == ["12.0"] * 2
+
+
+PREAMBLES = {
+    "a whole number": "k = int(state['w'][0])",
+    "a branch": "if not state['w'][0]: k = 0",
+    "an assertion": "assert not state['w'][0]; k = 0",
+    "an assignment": "state['w'][1] = k = 0",
+}
+
+
+@pytest.mark.parametrize("case", PREAMBLES)
+def test_a_preamble_that_depends_on_the_state_runs_again_with_the_first(shell, case):
+    kill = "if (n, job.rank) == (11, 0): die_once()"
+    write(shell, before="k = 1", loop=kill, after="print('k is', k)")
+    edit(shell, LOOP, f"{PREAMBLES[case]}\n    {LOOP}")
+    for _ in "with a kill in the last pass", "again":
+        done = run(shell, workers=3)
+        assert result(done) == 12 and done.out.count("k is") == done.out.count("k is 0") == 3
+
+
+def test_a_program_that_can_tell_that_no_step_is_left_has_its_carried_data(shell):
+    write(shell, before="seen = []", loop="seen.append(n)", after="print('seen', len(seen))")
+    edit(shell, LOOP, GUARDS["a rest"])
+    for _ in range(2):
+        assert run(shell).out.count("seen 12") == 2
+
+
 @pytest.mark.xfail(strict=True, reason="skipped-loop-exports-first-weights")
-def test_nor_does_a_program_that_skips_its_loop_because_it_has_restarted(shell):
+def test_a_program_that_skips_its_loop_with_steps_left_exports_no_first_weights(shell):
     write(shell, inside=EXPORT)
     edit(shell, LOOP, f"{LOOP[:-1]} if not job.restarted else ():")
-    run(shell, workers=1)
-    shell.start("run", "--dir", "run", "--coordinators", 1, "train.py").process.wait()
-    assert {*(shell.folder / "exported").read_text().split()} == {"12.0"}
+    run(shell, "--keep-every", 2, "--until", 6, workers=1, code=75)
+    run(shell, workers=1, code=2)
+    assert "0.0" not in (shell.folder / "exported").read_text().split()

@@ -538,7 +538,6 @@ def test_what_comes_from_other_first_weights_is_named(program, case):
     assert not program.run(unbroken, 3, unseeded=True, FIRST=1).carried.lost
 
 
-@pytest.mark.xfail(strict=True, reason="other-first-weights-in-a-number")
 def test_a_whole_number_from_other_first_weights_is_named(program):
     program.write("state['w'] += FIRST", "see(x)", joined="x = int(state['w'][0])")
     assert program.run(program.run(FIRST=1), 3, unseeded=True, FIRST=2).carried.lost

@@ -1,4 +1,4 @@
-"""What a new worker must know of the job's past, if an earlier release began it."""
+"""What a new worker must know of the job's past, above all if an earlier release began it."""
 
 from enum import IntEnum
 
@@ -24,4 +24,7 @@ class Past(Record, frozen=True):
     tidy_from: int = 0
     first_file: FirstFile = FirstFile.CURRENT
     compared: int = 0  # The last step whose state the ledger has. See `state.twins`.
-    first_state: int = 0  # The digest that it has of the state of step 0.
+    first_state: int = 0  # The digest that it has of the state of step 0,
+    first_checkpoint: int | None = None  # and that of its checkpoint, which a fork lacks.
+    end: int | None = None  # The step at which the loop ends.
+    carries: bool = False  # Whether its checkpoints hold data from outside the state.

@@ -196,7 +196,16 @@ class History:
     @property
     def past(self) -> Past:
         first_file = FirstFile.written_by(self.origin_start)
-        return Past(self.checks.tidy_from, first_file, self.checks.step, self.checks.first)
+        checks, first = self.checks, self.checkpoints.get(0)
+        return Past(
+            checks.tidy_from,
+            first_file,
+            checks.step,
+            checks.first,
+            first.digest if first else None,
+            self.limit,
+            bool(checks.saved),
+        )
 
     def objection(self, start: Start) -> str:
         """Why the job may not go on with these arguments of `join`. Empty if it may.

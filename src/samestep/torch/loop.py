@@ -132,7 +132,7 @@ def _body(job: Job, model: nn.Module, loss: LossFunction) -> Body:
         raise UsageError(f"model must be a torch.nn.Module, not a {type(model).__name__}")
     state = session().state
     assert state is not None
-    return Body(model, loss, state.values, range(job.first_step, job._limit))
+    return Body(model, loss, state.values, range(job._first_step, job._limit))
 
 
 def _limit(clip: Any) -> float | None:

@@ -93,7 +93,7 @@ class Training:
             options.job = job
             self._reporters.attach(job)
             ranks.follow(trainer, job.rank)
-            if self._args.eval_on_start and job.first_step == 0:
+            if self._args.eval_on_start and job._first_step == 0:
                 control = dict(vars(trainer.control))
                 trainer._evaluate(None, self._ignore_keys, skip_scheduler=True)
                 vars(trainer.control).update(control)

@@ -18,7 +18,6 @@ from samestep.data.manifest import Manifest
 from samestep.data.overlap import overlaps
 from samestep.data.phases import PhaseList, Phases, as_manifest, as_phases
 from samestep.device import cuda
-from samestep.state.outside.relative import may_skip_loop
 from samestep.state.setup import plain_values, setup_digests
 from samestep.state.state import State
 from samestep.transport.memory import check_mappings
@@ -148,8 +147,8 @@ class Job:
     @property
     def first_step(self) -> int:
         """The step at which this process's loop begins."""
-        if self._loop.lacks_last_state and may_skip_loop():
-            go_back_a_step()  # Or its code after the loop would export the first weights.
+        if self._loop.lacks_last_data:
+            go_back_a_step()  # The program could tell that it may skip the loop, which restores it.
         return self._first_step
 
     @property

@@ -33,6 +33,7 @@ from samestep.transport.memory import Bytes
 from samestep.worker.body.run import BodyRun
 from samestep.worker.body.stand_in import OutOfReach, StandIn
 from samestep.worker.delivery import Callback, Deliverer
+from samestep.worker.ending import go_back_a_step
 from samestep.worker.evaluation import Evaluator
 from samestep.worker.prepare.preparers import Preparers
 from samestep.worker.seeding import loop_seed, seed_generators
@@ -66,16 +67,22 @@ class Loop:
         start: Start,
         snapshot: Bytes | None,
     ) -> None:
-        """`snapshot` came with `admit`. Unless it is of step 0, it waits for the loop to begin."""
+        """`snapshot` came with `admit`. It waits for the loop, but at the job's beginning or end."""
         self._take_place(admit.rank, admit.world_size)
         self._saved = [] if snapshot is None else carried_in(snapshot)
-        self._snapshot, self._past = snapshot if admit.step else None, admit.past
-        if snapshot is not None and not admit.step:
+        is_later = snapshot is not None and admit.step > 0
+        # A program with no step left may skip its loop. This is true until it asks for a step.
+        self.shows_last_state = is_later and admit.step == admit.past.end
+        waits = is_later and not self.shows_last_state
+        self._snapshot, self._past = snapshot if waits else None, admit.past
+        if snapshot is not None and not waits:
             state.restore(snapshot)
         state.admitted(0 if self._snapshot is not None else admit.step, admit.past)
         if snapshot is None:
             session.give_initial_state()
-        self.self_check = SelfCheck(state, admit.past.first_state if admit.step else None)
+        self.self_check = SelfCheck(state)
+        sees_first = not (is_later and state.values) or (waits and self._show_first(session, state))
+        self.self_check.begin_preamble(sees_first_state=sees_first)
         self._has_arrived = False
         self.in_pass = False
         self.over = False  # The job has ended, or this worker waits for that.
@@ -91,6 +98,17 @@ class Loop:
         evaluator.reached(admit.step, in_pass=False)
         seen.job, seen.steps = admit.job, admit.step
         mark_system_entropy()
+
+    def _show_first(self, session: Session, state: State) -> bool:
+        """Makes the state that of step 0, as with weights that have no seed. False if it cannot."""
+        if self.self_check.has_digest(self._past.first_state):
+            return True
+        if self._past.first_checkpoint is None or (first := session.fetch_first_state()) is None:
+            return False
+        state.restore(first)
+        state.admitted(0, self._past)
+        self.self_check.look()
+        return True
 
     def set_callback(self, callback: Callback) -> None:
         if not callable(callback):
@@ -111,9 +129,9 @@ class Loop:
         self._sharded = link
 
     @property
-    def lacks_last_state(self) -> bool:
-        """Whether no step is left, and the program has yet to see more than the first state."""
-        return self._snapshot is not None and self._step == self._limit and bool(self._state.values)
+    def lacks_last_data(self) -> bool:
+        """Whether no step is left, and the loop has yet to restore the program's carried data."""
+        return self.shows_last_state and self._past.carries
 
     def arrive(self) -> None:
         """Brings the state to the loop's first step. Call it when the program asks for that step.
@@ -123,13 +141,18 @@ class Loop:
         if self._has_arrived:
             return
         self._has_arrived, snapshot, self._snapshot = True, self._snapshot, None
+        saw_last, self.shows_last_state = self.shows_last_state and bool(self._state.values), False
         try:
             self.self_check.end_preamble()
+            if saw_last and not self.self_check.preamble_matches(self._saved, self.rank):
+                go_back_a_step()  # The next worker has a step left, and so sees the first state.
             if snapshot is not None:
                 self._state.restore(snapshot)
                 self._state.admitted(self._step, self._past)
                 self.self_check.look()
         except Exception as error:
+            if saw_last:  # As when it has assigned a value that the first state has already.
+                go_back_a_step()
             self.failure = error
             raise
 
@@ -177,6 +200,11 @@ class Loop:
                     "the program never asked its loop for a step, so it saw only the job's first "
                     f"state, and not that of step {self._step}. Go through the loop, even if no "
                     "step is left. To read a job's state, use `samestep.load_state`"
+                )
+            if self.lacks_last_data:
+                raise UsageError(
+                    "the program never asked its loop for a step, so it lacked the data that it "
+                    "carries outside `state`. Go through the loop, even if no step is left"
                 )
             if self.in_pass:
                 self._end_pass()

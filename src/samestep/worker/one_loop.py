@@ -20,7 +20,6 @@ class OneLoop(Iterator[Item]):
     def __init__(self, steps: Iterator[Item]) -> None:
         self._steps, self._end = cast(Generator[Item, None, None], steps), LoopEnd.current
         self._entered = self._will_drop = self._dropped = False
-        self._end.has_loop = True
 
     def __next__(self) -> Item:
         return self._end.next(self._steps, will_drop=self._will_drop)

@@ -12,6 +12,7 @@ from samestep.core.messages.agents import Findings
 from samestep.state.digest import StateDigests, changed_names, survey
 from samestep.state.outside.carried import Carried
 from samestep.state.outside.preamble import Preamble
+from samestep.state.outside.restoring import share_of
 from samestep.state.state import State
 from samestep.worker.function_digests import reached_by
 from samestep.worker.metrics import as_metrics, as_text, check_name
@@ -28,12 +29,9 @@ class StateChanged(Exception):
 
 
 class SelfCheck:
-    """Digests the state when that is due. Make it at the end of `join`.
+    """Digests the state when that is due. Make it in `join`."""
 
-    `first_state` is the ledger's digest of the state of step 0, or None if this is that state.
-    """
-
-    def __init__(self, state: State, first_state: int | None) -> None:
+    def __init__(self, state: State) -> None:
         self._state, self._values = state, state.values
         self._latest = survey(state.values)
         self._is_current = True  # Whether the loop has had no pass since `_latest` was taken.
@@ -41,8 +39,6 @@ class SelfCheck:
         # that call. It is None if this worker did not run the pass.
         self._names: dict[str, StateDigests] | None = None
         self._carried: Carried | None = None
-        is_first = first_state in (None, digest_of(sorted(self._latest.digests.items())))
-        self._preamble = Preamble(state.values, saw_first_state=is_first)
         self._is_new = True  # Until its first pass.
         self._made: dict[str, int] = {}  # See `Findings.preamble`.
         self._lost: dict[str, int] = {}  # See `Findings`. It is reported until a step is committed.
@@ -57,6 +53,19 @@ class SelfCheck:
         """`function` is the program's step function."""
         self._function, self.has_peers = function, world_size > 1
         self._tripwire = Tripwire(function, self._values)
+
+    def has_digest(self, digest: int) -> bool:
+        """Whether the state had this digest of the ledger's at the last `look`."""
+        return digest == digest_of(sorted(self._latest.digests.items()))
+
+    def begin_preamble(self, *, sees_first_state: bool) -> None:
+        """Call at the end of `join`."""
+        self._preamble = Preamble(self._values, saw_first_state=sees_first_state)
+
+    def preamble_matches(self, saved: Sequence[bytes | None], rank: int) -> bool:
+        """Whether it has made what that of the checkpoint's workers had."""
+        share = share_of(saved, rank)
+        return self._preamble.matches([*share.own, *share.common] if share else [])
 
     def end_preamble(self) -> None:
         """Call when the program first asks for a step, before its state is restored."""

@@ -31,6 +31,8 @@ from samestep.core.messages.workers import (
     Ending,
     Fill,
     Filled,
+    FirstState,
+    FirstWanted,
     FromWorker,
     Give,
     GiveDigests,
@@ -140,6 +142,14 @@ class Session:
     def give_initial_state(self) -> None:
         """The other ranks wait in `join` for it, so it cannot be left until the loop begins."""
         self._donate(self._read_only(Donate)[0].step)
+
+    def fetch_first_state(self) -> Bytes | None:
+        """The checkpoint of step 0, if a machine has it. The agent limits the wait."""
+        self.queue(Unhurried(True))
+        self.tell(FirstWanted())
+        state = self._read_only(FirstState)[1]
+        self.tell(Unhurried(False))
+        return state
 
     def snapshot(self, step: int, share: tuple[int, int] = ALL) -> Bytes:
         """That of step 0 has no links, since the ledger has its digest."""

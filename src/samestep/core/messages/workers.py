@@ -115,6 +115,14 @@ class Admit(Record, frozen=True, tag=True):
     machines: int = 1
 
 
+class FirstWanted(Record, frozen=True, tag=True):
+    """After `Admit`, a worker has found that it has built another first state than the job's."""
+
+
+class FirstState(Record, frozen=True, tag=True):
+    """Answers `FirstWanted`. Comes with the checkpoint of step 0, if any machine has it."""
+
+
 class Joined(Record, frozen=True, tag=True):
     start: Start
     edition: tuple[SourceFile, ...] = ()  # The files of `start.code`, for its agent to keep.
@@ -209,7 +217,9 @@ class Crashing(Record, frozen=True, tag=True):
 Give = Donate | GiveShare | GiveCarried | Fill | GiveDigests
 Given = Donation | ShareGiven | CarriedBytes | Filled
 ToRun = Slots | Result | ToHolder | Committed
-ToWorker = Go | ToRun | Give | Admit | ExitOrder | Grant | Answer | Met | MetricRows
+ToJoining = Admit | FirstState
+ToWorker = Go | ToRun | Give | ToJoining | ExitOrder | Grant | Answer | Met | MetricRows
 OfRun = Contribution | SlotClaim | Waiting | Done | FromHolder
 OfLoop = Began | Meet | Left | PassFailed | RowsTaken
-FromWorker = Joined | OfRun | OfLoop | Given | Unhurried | Ending | Crashing | Wanted | Evaluated
+OfJoin = Joined | FirstWanted
+FromWorker = OfJoin | OfRun | OfLoop | Given | Unhurried | Ending | Crashing | Wanted | Evaluated

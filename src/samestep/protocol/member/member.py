@@ -6,6 +6,7 @@
     Follower      does so instead while the machine holds no slot, with what a `Supplier` sends.
     WorkerRouter  takes messages and exits from this machine's workers.
     PeerRouter    takes messages from other agents.
+    FirstStates   gets the state of step 0 for workers that have built another.
     Heartbeats    reports to the leader.
 
 The parts share one `Context`. They do no input or output of their own, but call a `MemberPort`, so
@@ -16,12 +17,14 @@ import numpy as np
 
 from samestep.core.entries import Machine, Policy
 from samestep.core.messages.agents import Enrol, FromLeader
+from samestep.core.messages.blocks import ListRequest
 from samestep.core.messages.peers import FromPeer
 from samestep.core.messages.workers import FromWorker
 from samestep.core.reduce.combine import Bytes
 from samestep.protocol.member.context import Context
 from samestep.protocol.member.directives import Directives
 from samestep.protocol.member.enrolment import Enrolment
+from samestep.protocol.member.first_state import FirstStates
 from samestep.protocol.member.heartbeats import Heartbeats
 from samestep.protocol.member.steps import Steps
 from samestep.protocol.member.worker_router import WorkerRouter
@@ -38,7 +41,8 @@ class Member:
         self._enrolment = Enrolment(port.disk, self.heartbeats)
         steps = Steps(self.context, self.heartbeats)
         self._directives = Directives(self.context, self.heartbeats, steps)
-        self._workers = WorkerRouter(self.context, self.heartbeats, steps)
+        self._first_states = FirstStates(self.context)
+        self._workers = WorkerRouter(self.context, self.heartbeats, steps, self._first_states)
         self._peers, self._follower, self._supplier = steps.peers, steps.follower, steps.supplier
         self._advance_pieces = steps.advance_pieces
 
@@ -47,6 +51,7 @@ class Member:
         self._follower.tick()
         self._supplier.tick(fetching=self._follower.fetcher.state_step)
         self._workers.tick()
+        self._first_states.tick()
         self._advance_pieces()
         self.heartbeats.tick()
 
@@ -58,6 +63,8 @@ class Member:
 
     def from_peer(self, message: FromPeer, payload: Bytes = NOTHING) -> None:
         self._peers.receive(message, payload)
+        if isinstance(message, ListRequest):
+            self._first_states.advance()
 
     def from_worker(self, local_rank: int, message: FromWorker, data: Bytes = NOTHING) -> None:
         self._workers.receive(local_rank, message, data)

@@ -16,6 +16,7 @@ from samestep.core.messages.workers import (
     Donation,
     Done,
     Filled,
+    FirstWanted,
     FromWorker,
     Joined,
     Left,
@@ -31,6 +32,7 @@ from samestep.protocol.halt import MustHalt
 from samestep.protocol.leader.carried import copy_will_do
 from samestep.protocol.leader.deadlines import LATE_DEADLINES, Wait
 from samestep.protocol.member.context import Context
+from samestep.protocol.member.first_state import FirstStates
 from samestep.protocol.member.heartbeats import Heartbeats
 from samestep.protocol.member.local_workers import MAX_CRASHES, MAX_KILLS
 from samestep.protocol.member.steps import Steps
@@ -38,9 +40,11 @@ from samestep.protocol.member.worker import IllegalTransition, Worker
 
 
 class WorkerRouter:
-    def __init__(self, context: Context, heartbeats: Heartbeats, steps: Steps) -> None:
+    def __init__(
+        self, context: Context, heartbeats: Heartbeats, steps: Steps, first_states: FirstStates
+    ) -> None:
         self._context, self._local_workers = context, context.local_workers
-        self._heartbeats, self._steps = heartbeats, steps
+        self._heartbeats, self._steps, self._first_states = heartbeats, steps, first_states
         self._failed: dict[Worker, Wait] = {}
         self._paused_at: dict[Worker, float] = {}
         self._blocked_handlers = 0
@@ -118,6 +122,8 @@ class WorkerRouter:
                     self._heartbeats.send()
             case Joined():
                 self._joined(worker, message)
+            case FirstWanted():
+                self._first_states.want(worker)
             case Donation():
                 self._donated(worker, message, data)
             case Filled():

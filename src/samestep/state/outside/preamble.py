@@ -1,8 +1,8 @@
 """Checks the *preamble*, which is the program's code between `join` and its loop.
 
-It sees the job's first state in every run, since the restore waits for the loop. A worker that
-joins later has built that state itself. If it has built another, as with weights that have no seed,
-it must show that the arrays and fractions of its preamble came out as the job's did.
+It sees the job's first state, since the restore waits for the loop. But a worker with no step left
+sees the last one, and one that has built another first state may find no checkpoint of step 0. Such
+a worker must show that its preamble came out as the job's did.
 """
 
 import dis
@@ -13,16 +13,15 @@ from functools import cache
 from types import CodeType, FrameType, SimpleNamespace
 from typing import Any
 
-import numpy as np
-
 from samestep.core.carried import MADE, MOST_NAMED
 from samestep.core.entries import digest_of
 from samestep.state.outside import clocks
-from samestep.state.outside.census import Census, Known, Path
+from samestep.state.outside.census import Census, Known, Opened, Path
 from samestep.state.outside.changes import Change
 from samestep.state.outside.kinds import is_a, is_own_code
 from samestep.state.outside.parts import containers, objects
 from samestep.state.outside.parts.base import CONTENT, Elements
+from samestep.state.outside.plain import NOT_PLAIN, plain_node
 from samestep.state.outside.roots import find_roots
 from samestep.state.outside.samples import Sampler
 from samestep.state.outside.saved import Saved
@@ -33,12 +32,14 @@ class Preamble:
 
     def __init__(self, values: dict[Any, Any], *, saw_first_state: bool = True) -> None:
         self.saw_first_state = saw_first_state
-        self._values, self._samples = values, dict(_samples(values))
+        self._values, self._at_join = values, {(at, x) for _, at, x in _samples(values)}
+        self._samples: dict[Path, int] = {}
         self._made: set[Path] = set()
 
     def end(self) -> None:
-        at_join, self._samples = set(self._samples.values()), dict(_samples(self._values))
-        self._made = {path for path, sample in self._samples.items() if sample not in at_join}
+        found, at_join, self._at_join = list(_samples(self._values)), self._at_join, set()
+        self._samples = {path: sample for path, _, sample in found}
+        self._made = {path for path, at, sample in found if (at, sample) not in at_join}
 
     def record(self) -> list[Change]:
         """What a checkpoint keeps of it. Nothing is restored from these."""
@@ -59,6 +60,11 @@ class Preamble:
             if restored.isdisjoint(path[: at + 1] for at in range(len(path)))
         }
 
+    def matches(self, saved: Collection[Change]) -> bool:
+        """Whether it has made just what a checkpoint records. With no record, that is nothing."""
+        theirs = {x.path[1:]: x.node for x in saved if is_record(x)}
+        return all(self._samples.get(x) == theirs.get(x) for x in self._made | theirs.keys())
+
     def digests(self) -> dict[str, int]:
         """By variable, for a proof."""
         samples = defaultdict(list)
@@ -76,7 +82,8 @@ def _variable(path: Path) -> str:
     return str(path[1])
 
 
-def _samples(values: dict[Any, Any]) -> Iterable[tuple[Path, int]]:
+def _samples(values: dict[Any, Any]) -> Iterable[tuple[Path, object, int]]:
+    """Each with its path and its place. An array needs no place, as no other is alike by chance."""
     sampler, (roots, covered) = Sampler(Saved(values)), find_roots({})
     first = [(root.value, Known((key,), root.kind)) for key, root in roots.items()]
     reached, parts = Census().walk(first, sampler.saved, covered)
@@ -88,11 +95,11 @@ def _samples(values: dict[Any, Any]) -> Iterable[tuple[Path, int]]:
             continue
         if leaves is None:
             with suppress(Exception):  # The program's objects may be in any condition.
-                yield (*known.path, key), sampler.sample(item) >> 1
+                yield (*known.path, key), None, sampler.sample(item) >> 1
         elif type(frame := owners[known]) is FrameType and not _is_read_later(frame, key):
             continue  # Such as a duration that has been printed.
-        elif _is_the_programs(owners[known], known) and (found := list(_fractions(leaves))):
-            yield (*known.path, key), digest_of(found)
+        elif _is_the_programs(owners[known], known) and (found := list(_plain(leaves))):
+            yield (*known.path, key), (id(owners[known]), ascii(key)), digest_of(found)
 
 
 def _is_read_later(frame: FrameType, name: str) -> bool:
@@ -117,6 +124,8 @@ def _is_the_programs(owner: Any, known: Known) -> bool:
     return is_plain or type(known.kind) is not objects.Instance or is_own_code(type(owner))
 
 
-def _fractions(leaves: Iterable[tuple[Any, Any]]) -> Iterator[str]:
-    """Whole numbers and words mostly come from the rank or the first step."""
-    return (repr(x) for _, x in leaves if is_a(x, float | np.floating) and not clocks.is_reading(x))
+def _plain(leaves: Iterable[tuple[Any, Any]]) -> Iterator[Any]:
+    for _, leaf in leaves:
+        node = leaf.shape if type(leaf) is Opened else plain_node(leaf)
+        if node is not NOT_PLAIN and not clocks.is_reading(leaf):
+            yield node

@@ -1,8 +1,7 @@
 """Finds, from the source, the counts that a program adds to `job.first_step`.
 
 Such a count is of this process's own passes, as `i` is in `job.first_step + i`, so it starts anew.
-The first step is followed through plain assignments and arguments, by name. That also shows whether
-the program may skip its loop.
+The first step is followed through plain assignments and arguments, by name.
 """
 
 import ast
@@ -23,38 +22,15 @@ def _running() -> list[CodeType]:
     return [frame.f_code for frame in running_frames() if is_own(frame.f_code)]
 
 
-def _follow(codes: list[CodeType]) -> tuple[list[tuple[ast.AST, ast.AST]], set[_Place]]:
-    """The scopes of their files, each with its module, and the places that get the first step."""
+def _follow(codes: list[CodeType]) -> set[_Place]:
+    """The places in their files that get the first step."""
     files = {code.co_filename: _scopes(_source(code)) for code in codes}
     scopes = [(scope, each[0]) for each in files.values() for scope in each.values()]
     firsts: set[_Place] = {(None, "first_step")}
     copies = [pair for scope, module in scopes for pair in _copies(scope, module, scopes)]
     while more := {target for target, source in copies if source in firsts} - firsts:
         firsts |= more
-    return scopes, firsts
-
-
-def may_skip_loop() -> bool:
-    """Whether the running code can tell by the first step that no step is left."""
-    scopes, firsts = _follow(_running())
-    return any(
-        _place(each, scope, module) in firsts
-        for scope, module in scopes
-        for node in _nodes(scope)
-        for each in _measured(node)
-    )
-
-
-def _measured(node: ast.AST) -> list[ast.expr]:
-    """The values that it may hold against the number of steps."""
-    match node:
-        case ast.Compare(_, _, [ast.Constant(0)]):
-            return []
-        case ast.Compare(left, _, others):
-            return [left, *others]
-        case ast.BinOp(_, ast.Sub(), right) | ast.Call(ast.Name("range" | "trange"), [right, *_]):
-            return [right]
-    return []
+    return firsts
 
 
 def relative_counts() -> Relative:
@@ -62,7 +38,7 @@ def relative_counts() -> Relative:
     codes = _running()
     if not any("first_step" in _source(code) for code in codes):
         return {}
-    _, firsts = _follow(codes)
+    firsts = _follow(codes)
     found = {}
     for code in codes:
         own = _scopes(_source(code))

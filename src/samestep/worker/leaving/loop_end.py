@@ -29,7 +29,6 @@ class LoopEnd:
 
     def __init__(self, session: Session, loop: Loop) -> None:
         self.in_with = False  # Whether the job's `with` will pass on a `SystemExit`.
-        self.has_loop = False  # Whether the program has made one.
         self._session, self._loop = session, loop
         self._departure, self._signals = Departure(self.leave, self._may_have_left), Signals()
         self._steps: Generator[Any, None, None] | None = None
@@ -85,15 +84,12 @@ class LoopEnd:
             loop.give_up(Stopped.by_ctrl_c())
         elif not is_success(error):
             assert error is not None
+            if loop.shows_last_state:  # It may have failed only for that.
+                error.add_note(NEEDS_A_STEP)
             loop.give_up(error)
         elif failure := loop.failure or (self._left_early and (stop or self._doubt(was_blind))):
             loop.give_up(failure)
             raise failure
-        elif self.has_loop and self._steps is None and seen.steps >= loop._limit > 0:
-            unasked = RuntimeError("the program never asked its loop for a step")
-            unasked.add_note(NEEDS_A_STEP)
-            loop.give_up(unasked)
-            raise unasked
         else:
             loop.finish()
 

@@ -151,6 +151,9 @@ class Swarm:
         """For how long the disk has owed a block and given none."""
         return max((self._port.now() - x.read_at for x in self._downloads() if x.reads), default=0)
 
+    def of_kind(self, kind: str) -> list[Label]:
+        return [label for label in self._entries if label.kind == kind]
+
     def is_in_demand(self, label: Label) -> bool:
         entry = self._entries.get(label)
         return entry is not None and bool(entry.takers or entry.unlisted)
