@@ -124,12 +124,10 @@ def test_a_preamble_costs_a_fault_no_replay_if_it_comes_out_alike(shell, before)
     assert (result(done), done.out.count("pass 4")) == (114, 3)
 
 
-def test_a_copy_of_first_weights_that_a_new_worker_cannot_build_is_refused_by_name(shell):
+def test_a_copy_of_first_weights_that_a_new_worker_cannot_build_is_the_jobs(shell):
     write(shell, before=BY_RANK, loop=KILL + "\nif n == 9: state['w'] += first")
     with_preamble(shell, "first = state['w'] * 50")
-    assert "gave `first` other values" in run(shell, "--keep-every", 2, workers=3, code=2).err
-    edit(shell, " + int(os.environ['RANK'])", "")
-    assert result(run(shell, workers=3)) == 114
+    assert result(run(shell, "--keep-every", 2, workers=3)) == 114
 
 
 def test_a_program_that_begins_no_loop_is_refused(shell):
@@ -137,7 +135,7 @@ def test_a_program_that_begins_no_loop_is_refused(shell):
     edit(
         shell, "in job.map_reduce(gradient)", "in () if job.restarted else job.map_reduce(gradient)"
     )
-    run(shell)
+    run(shell, "--keep-every", 2, "--until", 6, code=75)
     assert "saw only the job's first state" in run(shell, code=2).err
 
 

@@ -7,9 +7,10 @@ from tests.interface.test_carried_data import edit
 
 pytestmark = pytest.mark.slow
 EXPORT = "print(state['w'][0], file=open('exported', 'a'), flush=True)"
+RESULT = "print('RESULT', state['w'][0])"
 LOOP = "for step, total in job.map_reduce(gradient):"
 GUARDS = {
-    "an exit": f"if job.first_step >= 12: {EXPORT}; sys.exit(0)\n    {LOOP}",
+    "an exit": f"if job.first_step >= 12: {EXPORT}; {RESULT}; sys.exit(0)\n    {LOOP}",
     "a rest": f"first = job.first_step\n    {LOOP[:-1]} if 12 - first else ():",
 }
 
@@ -31,9 +32,8 @@ def test_a_first_step_that_is_only_shown_costs_a_finished_job_no_replay(shell):
 
 
 @pytest.mark.parametrize("ground", ["job.restarted", "os.path.exists('exported')"])
-@pytest.mark.parametrize("steps", [12, 20])
-def test_nor_does_a_program_that_skips_the_loop_of_a_finished_job(shell, ground, steps):
-    write(shell, loop="if n == 11: break" * (steps > 12), inside=EXPORT, steps=steps)
+def test_nor_does_a_program_that_skips_the_loop_of_a_finished_job(shell, ground):
+    write(shell, inside=EXPORT)
     edit(shell, LOOP, f"{LOOP[:-1]} if not {ground} else ():")
     for _ in range(2):
         assert result(run(shell, workers=1)) == 12

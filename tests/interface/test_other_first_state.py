@@ -6,9 +6,9 @@ from tests.interface.small_jobs import result, run, write
 from tests.interface.test_carried_data import edit, with_preamble
 
 pytestmark = pytest.mark.slow
-UNSEEDED = "state['w'][1] = int.from_bytes(os.urandom(6))"
-PREAMBLE = "k, name, first = int(state['w'][1]), str(state['w'][1]), job.first_step"
-USE = "if n == 9: state['w'][0] += 100 * (k == float(name) == state['w'][1]) * (first <= n)\n"
+UNSEEDED = "state['own'] = np.frombuffer(os.urandom(8), np.int64).copy()"
+PREAMBLE = "k, name, first = int(state['own'][0]), str(state['own'][0]), job.first_step"
+USE = "if n == 9: state['w'] += 100 * (k == int(name) == state['own'][0]) * (first <= n)\n"
 
 
 def write_unseeded(shell, loop=""):

@@ -545,7 +545,7 @@ def test_a_whole_number_from_other_first_weights_is_named(program):
 
 def test_other_first_weights_do_no_harm_to_an_ordinary_preamble(program):
     joined = """
-        began, total, best, first = time.time(), 0.0, state["w"].copy(), job.first_step
+        began, total, best, first = time.time(), 0.0, state["w"].copy(), job.rank
         took = random.random(); print(took)
         last = float(state["w"][0])
     """

@@ -26,5 +26,4 @@ class Past(Record, frozen=True):
     compared: int = 0  # The last step whose state the ledger has. See `state.twins`.
     first_state: int = 0  # The digest that it has of the state of step 0,
     first_checkpoint: int | None = None  # and that of its checkpoint, which a fork lacks.
-    end: int | None = None  # The step at which the loop ends.
     carries: bool = False  # Whether its checkpoints hold data from outside the state.

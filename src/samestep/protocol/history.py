@@ -203,7 +203,6 @@ class History:
             checks.step,
             checks.first,
             first.digest if first else None,
-            self.limit,
             bool(checks.saved),
         )
 

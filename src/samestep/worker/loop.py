@@ -67,12 +67,12 @@ class Loop:
         start: Start,
         snapshot: Bytes | None,
     ) -> None:
-        """`snapshot` came with `admit`. It waits for the loop, but at the job's beginning or end."""
+        """`snapshot` came with `admit`. It waits for the loop, unless it is the first or last."""
         self._take_place(admit.rank, admit.world_size)
         self._saved = [] if snapshot is None else carried_in(snapshot)
         is_later = snapshot is not None and admit.step > 0
         # A program with no step left may skip its loop. This is true until it asks for a step.
-        self.shows_last_state = is_later and admit.step == admit.past.end
+        self.shows_last_state = is_later and admit.step == start.limit
         waits = is_later and not self.shows_last_state
         self._snapshot, self._past = snapshot if waits else None, admit.past
         if snapshot is not None and not waits:
@@ -146,6 +146,8 @@ class Loop:
             self.self_check.end_preamble()
             if saw_last and not self.self_check.preamble_matches(self._saved, self.rank):
                 go_back_a_step()  # The next worker has a step left, and so sees the first state.
+            if self.self_check.has_preamble and self._state.values:
+                self._session.needs_record_at = self._limit
             if snapshot is not None:
                 self._state.restore(snapshot)
                 self._state.admitted(self._step, self._past)

@@ -62,6 +62,11 @@ class SelfCheck:
         """Call at the end of `join`."""
         self._preamble = Preamble(self._values, saw_first_state=sees_first_state)
 
+    @property
+    def has_preamble(self) -> bool:
+        """Whether that has made anything."""
+        return bool(self._preamble.record())
+
     def preamble_matches(self, saved: Sequence[bytes | None], rank: int) -> bool:
         """Whether it has made what that of the checkpoint's workers had."""
         share = share_of(saved, rank)

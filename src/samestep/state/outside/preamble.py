@@ -18,7 +18,7 @@ from samestep.core.entries import digest_of
 from samestep.state.outside import clocks
 from samestep.state.outside.census import Census, Known, Opened, Path
 from samestep.state.outside.changes import Change
-from samestep.state.outside.kinds import is_a, is_own_code
+from samestep.state.outside.kinds import is_own_code
 from samestep.state.outside.parts import containers, objects
 from samestep.state.outside.parts.base import CONTENT, Elements
 from samestep.state.outside.plain import NOT_PLAIN, plain_node
