@@ -9,7 +9,6 @@ import torch
 
 import argparse
 import os
-from functools import partial
 
 import gpt_work
 from timeline import Timeline
@@ -31,9 +30,9 @@ def main(args: argparse.Namespace) -> None:
             optimizer.step()
             yield step, mean
 
-    def marking_results(steps, body, **options):
+    def marking_results(loop):
         """Both loops run on `job.steps`, and `train` shows a step only after the update."""
-        for step, outcome in steps(body, **options):
+        for step, outcome in loop:
             timeline.mark("result", step.number)
             yield step, outcome
 
@@ -46,7 +45,8 @@ def main(args: argparse.Namespace) -> None:
         state={"model": model, "optimizer": optimizer},
         **({"balance": True} if args.balance else {}),  # Version 0.2.0 does not know the word.
     ) as job:
-        job.steps = partial(marking_results, job.steps)
+        unmarked = job.steps  # If it were called after `train` returns, it would be a second loop.
+        job.steps = lambda body, **options: marking_results(unmarked(body, **options))
         if args.loop == "train":
             steps = samestep.torch.train(job, model, optimizer, loss, clip=gpt_work.CLIP)
         else:
