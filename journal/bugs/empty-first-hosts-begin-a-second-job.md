@@ -11,5 +11,6 @@ Hosts 4 to 6 then resume the true job, and both run with no warning. Neither led
 | With a shared folder, after a stop or a kill | Hosts 1 to 3 take up the history. Hosts 4 to 6 are refused, and say why |
 
 **Why it is open.** Nothing on the empty hosts tells of the job. Refusing hosts 4 to 6 would stop the true job in favour of the false one. Halting the false one would let a stranger to its ledger end a job.
+Hosts 1 to 3 see just what they would in a new job whose spares are late. So they could be sure only if every such job waited for all its spares but one, or if no majority of seats could move without a shared folder.
 
 **Test.** `test_one_command_does_not_run_two_jobs_after_all_seats_have_moved` is expected to fail.
