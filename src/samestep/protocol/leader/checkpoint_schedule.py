@@ -22,7 +22,7 @@ from math import inf
 
 from msgspec.structs import replace
 
-from samestep.core.entries import Checkpoint, Entry, Halt, Policy, View
+from samestep.core.entries import Checkpoint, Entry, Halt, Machine, Policy, View
 from samestep.core.errors import Exit
 from samestep.core.listing import LOOSE
 from samestep.core.messages.agents import Heartbeat
@@ -186,6 +186,12 @@ class CheckpointSchedule:
     def join_for(self, agent: int) -> Join | None:
         return None if self.step is None else self.joining.orders.get(agent)
 
+    def has_share(self, machine: Machine) -> bool:
+        """Whether it was asked for one, of a checkpoint that is still being written."""
+        asked = self._asked if self.step is not None and self.plan.split else None
+        is_split = asked is not None and (bool(asked.shared) or self.joining.has_begun)
+        return asked is not None and is_split and machine in checkpoint_sharers(asked)
+
     def take_setback(self) -> str:
         """Why a try has just failed. An essential checkpoint then needs a new view."""
         setback, self._setback = self._setback, ""
@@ -201,14 +207,18 @@ class CheckpointSchedule:
         if self.step is None or (draft := self._draft) is None:
             return None
         asked, members = self._asked or view, {each.id for each in view.machines}
-        writers = [each for each in checkpoint_writers(asked) if each.id in members]
-        sharers = [each.id for each in checkpoint_sharers(asked) if each.id in members]
+        # One that has left the view with notice stays for its share. See `departures`.
+        able = members | {x for x, each in heartbeats.items() if each.notice_s is not None}
+        sharers = [each.id for each in checkpoint_sharers(asked) if each.id in able]
         request = asked.number, self.step
         latest = ((agent, heartbeats[agent].saved) for agent in sharers if agent in heartbeats)
         reports = {agent: x for agent, x in latest if x and (x.view, x.step) == request}
+        self.joining.hear(reports, date)
+        able = able if self.joining.has_begun else members
+        writers = [each for each in checkpoint_writers(asked) if each.id in able]
+        writers.sort(key=lambda each: each.id not in members)
         answers = [x for each in writers if (x := reports.get(each.id)) and not x.share]
         digests = {answer.digest for answer in answers if not answer.error}
-        self.joining.hear(reports, date)
         if self.joining.has_begun and not digests:
             if self._asked is not None and not self.joining.has_failed:
                 self.joining.advance(request, [each.id for each in writers], date)

@@ -5,11 +5,12 @@
     a member that the job can do without   between two steps, once its heir has started the program
     ...whose notice is shorter than that   between two steps, with or without an heir
     ...or shorter than the step            now, and the others take its slots
+    one of a pool that has no spare        after a few more steps, as far as its notice allows
     one of too few, or has the last state  when the job has saved, as for a stop
 
 After that save a pool waits for machines, a job with enough spares goes on, and any other halts.
-A machine that has left the view stays while another is fetching from it, or while it has the last
-copy of the checkpoint that a resume would use.
+A machine that has left the view stays while another is fetching from it, until a checkpoint in
+which it has a share is written, or while it has the last copy of the one that a resume would use.
 
 No entry of the ledger records a notice. A machine that goes too soon is an ordinary fault.
 """
@@ -31,6 +32,7 @@ from samestep.protocol.leader.term import Term
 _HAND_OVER_STEPS = 0.25  # What a machine needs after the commit, for its pass and its pieces.
 _PASS_STEPS = 0.1
 _WAITING_STEPS = 2  # With notice for so many more steps, it waits for a better moment.
+_FURTHER_STEPS = 3  # So `drain` returns soon, however long a notice it was given.
 
 
 def review(term: Term) -> None:
@@ -82,6 +84,14 @@ def can_wait(term: Term, step_s: float) -> bool:
     return _notice_s(term) > _WAITING_STEPS * step_s + _hand_over_s(term, step_s)
 
 
+def works_on(term: Term, further_steps: int) -> bool:
+    """Whether leavers that have run so many steps for their notice's sake should run another."""
+    roster = term.roster
+    is_needed = roster.policy.pool and not roster.spares(tuple(term.members.values()))
+    is_working = not roster.going.issubset(term.directive.following)
+    return is_needed and is_working and further_steps < _FURTHER_STEPS
+
+
 def outlasts_notice(term: Term, step_s: float, elapsed_s: float) -> bool:
     """Whether a contributor is likely to be gone before this step ends."""
     left_s = _notice_s(term, but=term.directive.following)
@@ -107,7 +117,8 @@ def release(term: Term, step: int, *, is_short: bool = False) -> None:
             continue
         is_unshared = agent in term.members and term.port.entries_everywhere() < term.saved_entries
         has_time = roster.notices[agent] > term.port.now()
-        if has_time and (is_unshared or _has_last_copy(term, heartbeat)):
+        is_saving = not is_short and term.checkpoint_schedule.has_share(heartbeat.machine)
+        if has_time and (is_unshared or is_saving or _has_last_copy(term, heartbeat)):
             continue
         term.port.send(agent, ExitOrder(Exit.STOPPED, DEPARTURE))
         term.released.add(agent)

@@ -181,7 +181,11 @@ class Roster:
             # It goes on at once with those that are left, and a spare comes in when it is ready.
             spares = (self.heartbeats[each.id] for each in self.spares(members))
             unready = {each.machine.id for each in spares if not each.activity.joining}
-            without = self._fill(members, wanted, resize, left_out | unready | self.unstarted)
+            # Under churn it may never be calm enough for a resize, so it also grows at a loss.
+            loses = any(each.id in self.going or self.lost(each) for each in members)
+            grows = resize or (loses and wanted > len(members))
+            unready |= self._left_out(members, wanted, grows) | self.going | self.unstarted
+            without = self._fill(members, wanted, grows, unready)
             if not isinstance(without, str) and not self._leaving:
                 return without
         if self.unstarted:

@@ -35,6 +35,7 @@ class Running:
         self._stopping = Stopping(term, view)
         self._admitting = self._nears_stop = self._resizing = self._resize_is_due = False
         self._heirs_are_ready = False  # Those that take the places of machines with notice.
+        self._told_at: int | None = None  # The first step that began after it knew of those.
         self._tally = Tally(view.number, view.start)
         self._witness: int | None = None
         self._hashes = False
@@ -302,9 +303,11 @@ class Running:
         if self._has_leavers(step):
             is_calm = term.checkpoint_schedule.step is None and not self._cover.owes_passes
             is_calm |= term.roster.going.issubset(self._cover.following)
-            if is_calm and self._heirs_are_ready:
+            self._told_at, step_s = self._told_at or step, self._cover.lateness.usual_s
+            works_on = step_s > 0 and departures.works_on(term, step - self._told_at)
+            if is_calm and self._heirs_are_ready and not works_on:
                 return self._departure()
-            if not departures.can_wait(term, self._cover.lateness.usual_s):
+            if not departures.can_wait(term, step_s):
                 return self._departure()
         if self._resizing and (step == term.history.cursor or self._grows_in_replay):
             return EndOfView(f"resizing to {term.wanted_machines} machines", resize=True)

@@ -1,0 +1,105 @@
+"""What a notice and the loss of all machines cost a pool."""
+
+from unittest.mock import patch
+
+import pytest
+from msgspec.structs import replace
+
+from samestep.core.entries import Policy
+from samestep.protocol.leader.lateness import Lateness
+from samestep.protocol.leader.roster import Roster
+
+from .departures import give_notice
+from .job import Home, Job
+from .shards import ShardedJob, with_pieces
+from .stores import in_blocks
+from .world import World
+
+
+@pytest.fixture(params=[Job, ShardedJob])
+def begin(request):
+    def begin(*, machines=5, first=None, at=6, compute_s=0.05, balance=False, **options):
+        policy = Policy(machines, 2, deadline_s=20, machine_timeout_s=1, pool=True, **options)
+        sizes = {"workers": [1] * (first or machines), "steps": 1000, "slots": 10}
+        job = request.param(World(0), coordinators=1, policy=policy, compute_s=compute_s, **sizes)
+        job.start, job.habits.period = replace(job.start, balance=balance), 64
+        comes_to(job, at)
+        return job
+
+    with with_pieces(is_shared=True) if request.param is ShardedJob else in_blocks():
+        yield begin
+
+
+def comes_to(job, step):
+    assert job.world.run(300, lambda: job.referee.history.cursor >= step)
+
+
+def schedule_of(job):
+    return job.ledger.leaders()[0].leader.term.checkpoint_schedule
+
+
+def save_slowly(job, agents):
+    """Returns the step of a checkpoint that now lacks only these machines' shares."""
+    schedule = schedule_of(job)
+    for agent in agents:
+        agent.disk.hung_until = job.world.now + 5
+    schedule.hasten()
+    assert job.world.run(5, lambda: schedule.step)
+    comes_to(job, (step := schedule.step) + 1)
+    assert schedule.step == step and schedule.plan.split
+    return step
+
+
+@pytest.mark.parametrize("places", [[0], [4], [0, 1, 2]])
+def test_a_leaver_ends_its_share_of_a_checkpoint(begin, places, monkeypatch):
+    monkeypatch.setattr("samestep.protocol.leader.departures.can_wait", lambda *_: False)
+    job = begin()
+    history = job.referee.history
+    going = [each for each in job.agents() if each.member.context.place in places]
+    step = save_slowly(job, going)
+    for agent in going:
+        give_notice(job, agent, 30)
+    assert job.world.run(3, lambda: len(history.view.machines) == 5 - len(places))
+    assert step not in history.checkpoints
+    assert job.world.run(20, lambda: not any(each.alive for each in going))
+    assert job.world.run(1, lambda: step in history.checkpoints)
+
+
+def add(job, count):
+    """Returns the new machines' agents."""
+    names = [f"a{len(job.homes) + each}" for each in range(count)]
+    job.homes |= {name: Home(name, 1) for name in names}
+    job.start_agents(*names)
+    return [job.world.processes[name] for name in names]
+
+
+def leave(job, agent, within_s):
+    """Nothing comes in its place."""
+    agent.after(0, agent.member.take_notice, within_s)
+    job.world.after(within_s, agent.die)
+
+
+@pytest.mark.parametrize(("notice_steps", "further"), [(1.9, 0), (4.9, 2), (1000, 3)])
+def test_a_leaver_with_no_heir_uses_its_notice(begin, notice_steps, further):
+    job = begin(compute_s=2, at=8)
+    history, view = job.referee.history, job.referee.history.view
+    leave(job, job.agents()[-1], notice_steps * Lateness(history).usual_s)
+    assert job.world.run(100, lambda: history.view != view)
+    assert history.view.start == 9 + further
+    assert history.view.planned and not history.view.cut_short
+
+
+@pytest.mark.parametrize("within_s", [0, 100])
+def test_a_view_that_loses_a_machine_takes_every_spare_that_is_ready(begin, within_s):
+    job = begin(first=3, machines=6)
+    history, view = job.referee.history, job.referee.history.view
+    with patch.object(Roster, "should_resize", lambda *_: False):
+        spares = add(job, 3)
+        job.world.run(1)
+        job.ledger.leaders()[0].leader.term.prepare_next_view(resize=True)
+        assert job.world.run(5, lambda: all(x.member.context.local_workers.joining for x in spares))
+        job.world.run(1)
+        leave(job, job.agents()[2], within_s)
+        assert job.world.run(10, lambda: history.view != view)
+    assert len(history.view.machines) == 5
+    comes_to(job, history.cursor + 4)
