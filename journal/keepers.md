@@ -1,28 +1,43 @@
-# Keepers: the rank that collects data never begins afresh
+# Keepers: a rank that carries data never begins afresh
 
-**Problem.** `if job.rank == 0: losses.append(loss)` gave a list that lacked its first rows after rank 0's worker was replaced, with exit 0. So did a list that
-every rank keeps and rank 0 writes. [The bug](bugs/ranks-own-data-lost.md) weighs four ways. The script must also run unattended on a pool.
+**Problem.** After a worker was replaced, `total += loss` began at 0 and `rows.append(row)` with an empty list, and the job exited 0.
+[The bug](bugs/ranks-own-data-lost.md) weighs four ways.
 
-**Decision.** For each container or array that passes change, the *keeper* is the lowest rank whose passes do. Votes merge that by a minimum, and each recorded check
-of the state has it. A view keeps live workers only if every keeper's worker lives and keeps its rank. Otherwise the job goes back to a checkpoint, which gives each rank its own data.
-A script that was tried afterwards kept its best loss on rank 0 alone, and ended with 5 for 0. So rank 0 also keeps any other data that it has and some rank lacks.
+**Decision.** Every rank that carries saved data is a *keeper* of it. For each name, votes merge the lowest and the highest such rank, and whether their digests differ. Each recorded check
+of the state has that. A view keeps live workers only if every keeper's worker lives and keeps its rank. Otherwise the job goes back to a checkpoint, which gives each rank its own data.
+`--recover lossy` turns all of it off.
 
 | Event | Outcome |
 | --- | --- |
-| Another rank or machine is lost, or one is added | No replay |
+| A rank that keeps nothing is lost | No replay |
 | A keeper's worker or machine is lost | A replay from the last checkpoint |
 | Its machine, or an earlier one, leaves with notice | The job saves first, so the replay is one step |
 | Its machine is late, under `balance` | The others cover for it |
-| A resize or a resume would leave no such rank | Exit 2, with the name. Rank 0 is there at any size |
-| The job shrinks by itself, and has no such rank | It goes on, and logs the name. [At first it exited](bugs/pool-halts-without-a-keeper.md) |
+| A rank is added | A replay, if all the others keep something. It gets what they agree on |
+| The last ranks go, and have only what a lower one has too | No replay |
+| A resize or a resume would lose a rank's own data | Exit 2, with the name |
+| The job would shrink to such a size by itself | It waits for machines, and gives the name as the reason |
+
+These have no keeper: a variable that each pass sets before it reads it, a variable with a clock's reading, and what only the step function changes, unless the loop or the code after it names that.
+The last keeps a cache cheap, and a list of predictions whole. A copy that a new rank took from the others counts as equal until that rank changes it. Without that, rank 0's list of losses
+would have stopped a job that grew from one worker from ever shrinking again.
+
+**A keeper must be known in time.** Searches grow seldom, so rank 0's first row at step 1,000 could go unnamed for hundreds of steps. Two things shorten that.
+At each check of the state, `worker/glance.py` reads the running code's variables, one level deep, and calls for a search when one first changes.
+And a donor searches before it gives its state, and refuses if it has data that it has not yet reported. [What is left](bugs/donor-lacks-the-change.md) concerns one rank alone.
 
 | Other option | Why not |
 | --- | --- |
-| Every rank that has carried data is a keeper | It is the only rule that keeps each rank's own rows. Each fault and each newcomer would cost any script with a list of losses a replay |
-| Every number has a keeper too | It is sound, and simpler. But nearly every script has a counter or a running mean, so nearly every loss of rank 0 would be a replay. That was not measured, and the case stays open |
-| Copy the donor's list | Names do not show that two ranks' lists are equal, and only a checkpoint's search digests them |
+| Only the lowest rank that fills a container keeps it | It was built first, since nearly every script has a counter, and each of its faults would be a replay. It left the sum and each rank's own rows wrong, and needed a second rule for numbers |
+| Copy equal data from the donor | That the lost rank's data was equal is known only as of the last search, so it is not exact. Not built. It is the way to make `enumerate` and a running mean cheap again |
+| A job that shrinks by itself goes on, and warns | [Built](bugs/pool-halts-without-a-keeper.md), and it lost rows with exit 0 |
+| Compare ranks by the search's samples | They have only a list's ends. So each search now digests all carried data, at about the cost of encoding it for a checkpoint |
+| No keepers in a job that also has data which cannot be saved | It lost the saved data in silence. Such a job now replays from its first step within its first minute, and later exits 2 by name |
 
-A job that also has data which no checkpoint holds has no keepers, since going back would lose that. Under `balance` a new worker needs no view, so there the leader
-ends the view when a heartbeat shows the keeper without a state. If every such heartbeat is lost while the worker starts, it begins afresh as before.
+**The price.** A script with any counter outside `state` pays a replay for each lost or added worker. A sum or a list of durations cannot be told from results, and differs
+between ranks, so it also keeps a pool from shrinking. The log says both at once, with the remedy. No figure was measured. The examples, the Trainer and the benchmarks' programs carry nothing.
+`--self-test` in a new job that has keepers restarts all ranks, as a fault would.
 
-The simulator's workers carry no named data, so only tests on real processes cover this: `tests/interface/test_keepers.py`.
+Under `balance` a new worker needs no view, so there the leader ends the view when a heartbeat shows a keeper without a state. If every such heartbeat is lost while the worker starts, it begins afresh.
+
+The simulator's workers carry no named data, so only tests on real processes cover this: `tests/interface/test_keepers.py` and `tests/faults/test_lost_keepers.py`.

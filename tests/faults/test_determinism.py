@@ -48,14 +48,16 @@ def test_a_state_that_drifts_in_the_last_step(make):
 
 @slow
 def test_an_optimizer_left_out_of_the_state(make):
-    job = make(machines=3, program={"flaw": "forgotten"})
+    job = make(machines=3, program={"flaw": "forgotten"}, recover="lossy")
     job.kill(job.hold("computing", 5, 1).pid)
     assert job.ends(Exit.NOT_REPRODUCIBLE, "such as an optimizer").committed_steps == 6
 
 
 @slow
-def test_the_replay_beside_a_lone_survivor_rebuilds_such_an_optimizer(make, fault_free):
-    job = make(machines=2, program={"flaw": "forgotten"})
+@pytest.mark.parametrize(("machines", "recover"), [(3, "latest"), (2, "latest"), (2, "lossy")])
+def test_a_replay_rebuilds_such_an_optimizer(make, fault_free, machines, recover):
+    """Under `lossy`, that is the replay beside a lone survivor."""
+    job = make(machines=machines, program={"flaw": "forgotten"}, recover=recover)
     job.kill(job.hold("computing", 5, 1).pid)
     job.recovers_from("at step 5")
     assert job.result() == fault_free(job)

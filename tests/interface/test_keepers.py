@@ -21,7 +21,7 @@ def test_no_job_ends_without_the_rows_that_a_killed_rank_has_collected(shell):
 def test_a_job_does_not_shrink_away_the_rank_that_collects_rows(shell, choice):
     write(shell, before="rows = []", loop=LAST, after="print(rows)")
     run(shell, "--until", 6, workers=3, code=75)
-    assert "no rank below 2 collects `rows`" in run(shell, workers=2, code=2).err
+    assert "would lose what rank 2 has in `rows`" in run(shell, workers=2, code=2).err
     options = ("--recover", "origin") if choice == "origin" else ()
     assert WHOLE in run(shell, *options, workers=2 if options else 3).out
 
@@ -51,15 +51,14 @@ def test_a_logging_script_goes_on_without_its_first_machine(shell, how, balance)
     assert f"[rank 0] {[*range(30)]}" in done.out and result(done) == 30
 
 
-@pytest.mark.xfail(strict=True, reason="ranks-own-data-lost")
 @pytest.mark.parametrize("case", ["a number", "every rank's own rows"])
-def test_what_no_keeper_holds_outlasts_a_kill(shell, case):
-    loop, rank, whole = "total += n", 0, "66"
+def test_what_every_rank_carries_outlasts_a_kill(shell, case):
+    loop, rank, whole = "count += n", 0, "66"
     if case != "a number":
         loop, rank, whole = "rows.append(n + job.rank)", 1, str([*range(1, 13)])
     loop += f"\nif (n, job.rank) == (7, {rank}): die_once()"
-    after = f"print({'total' if case == 'a number' else 'rows'})"
-    write(shell, before="rows, total = [], 0", loop=loop, after=after)
+    after = f"print({'count' if case == 'a number' else 'rows'})"
+    write(shell, before="rows, count = [], 0", loop=loop, after=after)
     assert f"[rank {rank}] {whole}" in run(shell, workers=3).out
 
 
@@ -67,3 +66,77 @@ def test_a_number_that_only_rank_0_keeps_outlasts_its_kill(shell):
     loop = "if job.rank == 0: best = min(best, abs(n - 3))\nif (n, job.rank) == (7, 0): die_once()"
     write(shell, before="best = 99", loop=loop, after="print('best', best)")
     assert "[rank 0] best 0" in run(shell, workers=3).out
+
+
+def test_rows_that_the_step_function_collects_outlast_a_kill(shell):
+    before = "rows = []; gradient = lambda part: rows.append(part.slot) or {'g': np.ones(2)}"
+    write(shell, before=before, loop="if (n, job.rank) == (7, 1): die_once()", after="print(rows)")
+    assert f"[rank 1] {[2, 3] * 12}" in run(shell).out
+
+
+def test_a_donor_tells_of_a_sum_that_no_search_has_seen(shell):
+    loop = "if n >= 68: count += 1\nif (n, job.rank) == (68, 1): die_once()"
+    write(shell, before="count = 0", loop=loop, after="print('count', count)", steps=100)
+    assert "[rank 1] count 32" in run(shell, workers=3).out
+
+
+@pytest.mark.parametrize("change", ["rows.append(n)", "rows = [n]"])
+def test_a_rank_keeps_its_first_row_though_no_search_was_due(shell, change):
+    loop = f"if (n, job.rank) == (67, 0): {change}\nif (n, job.rank) == (69, 0): die_once()"
+    write(shell, before="rows = []", loop=loop, after="print(rows)", steps=100)
+    assert "[rank 0] [67]" in run(shell, workers=3).out
+
+
+def test_a_rank_keeps_more_than_can_be_named(shell):
+    names = [f"a{each}" for each in range(10)]
+    loop = f"""
+        if job.rank == 0: {"; ".join(f"{name} += 1" for name in names)}
+        if job.rank == 2: z += 1
+        if (n, job.rank) == (7, 2): die_once()
+    """
+    write(shell, before=" = ".join([*names, "z", "0"]), loop=loop, after="print('z', z)")
+    assert "[rank 2] z 12" in run(shell, workers=3).out
+
+
+@pytest.mark.parametrize(
+    ("loop", "options", "first_step"),
+    [
+        ("", (), 8),
+        ("seen = n * job.rank", (), 8),
+        ("took, last = time.time() - last, time.time()", (), 8),
+        ("seen += n", ("--recover", "lossy"), 8),
+        ("seen += n", (), 0),
+    ],
+)
+def test_only_data_that_would_be_lost_costs_a_replay(shell, loop, options, first_step):
+    before = """
+        seen, last, cache = 0, time.time(), {}
+        gradient = lambda part: {"g": cache.setdefault(part.slot, np.ones(2))}
+    """
+    loop += "\nif (n, job.rank) == (7, 1): die_once()"
+    write(shell, before=before, loop=loop, after="print('from', job.first_step, seen)")
+    done = run(shell, *options, workers=3)
+    assert f"[rank 1] from {first_step} " in done.out
+    assert done.err.count("keeps `seen`, so the job replays") == (not first_step)
+
+
+def test_a_resume_on_fewer_workers_is_refused_if_ranks_have_rows_of_their_own(shell):
+    write(shell, before="rows = []", loop="rows.append(n + job.rank)", after="print(rows)")
+    run(shell, "--until", 6, workers=3, code=75)
+    assert "would lose what rank 2 has in `rows`" in run(shell, workers=2, code=2).err
+    assert f"[rank 0] {WHOLE}" in run(shell, "--recover", "lossy", workers=2).out
+
+
+def test_one_row_among_many_is_a_ranks_own_too(shell):
+    loop = "rows += [job.rank * (n == 3), *[0] * 1000]"
+    write(shell, before="rows = []", loop=loop)
+    run(shell, "--until", 6, workers=3, code=75)
+    assert "would lose what rank 2 has in `rows`" in run(shell, workers=2, code=2).err
+
+
+@pytest.mark.parametrize("who", ["job.rank == 0", "True"])
+def test_ranks_that_have_only_a_copy_may_go(shell, who):
+    write(shell, before="rows = []", loop=f"if {who}: rows.append(n)", after="print(rows)")
+    for until, workers in (3, 1), (6, 3), (9, 3):
+        run(shell, "--until", until, workers=workers, code=75)
+    assert f"[rank 0] {WHOLE}" in run(shell, workers=2).out

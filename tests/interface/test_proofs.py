@@ -231,7 +231,7 @@ def test_a_stop_after_a_kill_names_the_kill(shell):
 @slow
 def test_a_young_job_that_was_stopped_for_other_bits_begins_again(shell):
     write(shell, **LATENT)
-    run(shell, "--self-test", "--keep-every", 1, workers=3, code=4)
+    run(shell, "--self-test", "--keep-every", 1, "--recover", "lossy", workers=3, code=4)
     assert result(run(shell, workers=3)) == 24
 
 

@@ -258,9 +258,10 @@ class StateCheck(Record, frozen=True):
     saved: tuple[str, ...] = ()  # What the program carries outside it that checkpoints hold.
     unmatched: bool = False  # One process alone stands behind it. See `protocol.matching`.
     alone: bool = False  # Only one worker took part.
-    # Each container or array of `saved` that passes fill, with the lowest rank whose passes do.
-    # Rank 0 also keeps any other data that it has and some rank lacks.
+    # For each piece of that data, the lowest rank that carries it and the highest,
     keepers: dict[str, int] = {}
+    last_keepers: dict[str, int] = {}
+    unlike: tuple[str, ...] = ()  # and the pieces in which ranks differ.
 
 
 class Pacing(Record, frozen=True):

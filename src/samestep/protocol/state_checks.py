@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 from samestep.core.carried import HARMLESS, READ
 from samestep.core.entries import StateCheck
+from samestep.core.keepers import Keepers
 
 _MOST_SAVED = 32
 
@@ -28,7 +29,7 @@ class StateChecks:
         # The data that the program carries outside `state`, by name. Checkpoints hold some,
         self.saved: list[str] = []
         self.untouched = 0  # and this is the last step at which a search found none of that.
-        self.keepers: dict[str, int] = {}  # As of the last check.
+        self.keepers: dict[str, Keepers] = {}  # As of the last check.
         self.unsaved: list[str] = []  # They lack the rest, as they lacked all up to version 0.4.
         self.bare = 0  # The last step at which a search had yet to find any of that,
         self.clear_from: int | None = None  # and the step from which none has found any more.
@@ -70,7 +71,16 @@ class StateChecks:
         if step > last_run:
             self.provable = last_run
         if step >= self.step:
-            self.step, self.last, self.keepers = step, state, state.keepers
+            self.step, self.last, self.keepers = step, state, self._keepers_in(state)
+
+    def _keepers_in(self, state: StateCheck) -> dict[str, Keepers]:
+        found = {}
+        for name, first in state.keepers.items():
+            alike = Keepers(first, state.last_keepers.get(name, first))
+            # Digests that were taken at other steps show no difference.
+            stays = not state.searched and self.keepers.get(name) == alike
+            found[name] = Keepers(first, alike.last, name in state.unlike and not stays)
+        return found
 
     def note_saved(self, names: tuple[str, ...]) -> None:
         if names:

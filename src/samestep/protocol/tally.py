@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from samestep.core.carried import MOST_NAMED
 from samestep.core.entries import MAX_METRICS, LateMetrics, Timing
 from samestep.core.errors import Exit
+from samestep.core.keepers import merged
 from samestep.core.messages.agents import (
     Batch,
     Findings,
@@ -191,7 +192,6 @@ class Tally:
         if key := _differing(ours.work, theirs.work):
             self.dispute = f"{describe_difference(key)} {between('work')}"
         self._ranks = ranks | self._ranks
-        numbers = sorted({*ours.numbers, *theirs.numbers})[:MOST_NAMED]
         self.findings = Findings(
             ours.state or theirs.state,
             ours.nans or theirs.nans,
@@ -211,23 +211,9 @@ class Tally:
             modes_set=ours.modes_set or theirs.modes_set,
             layout=ours.layout or theirs.layout,
             saved=tuple(sorted({*ours.saved, *theirs.saved})[:MOST_NAMED]),
-            keepers=_lowest(ours.keepers, theirs.keepers) | _of_rank_0_alone(ours, theirs),
-            numbers={x: ours.numbers.get(x) or bool(theirs.numbers.get(x)) for x in numbers},
+            keepers=merged(ours.keepers, theirs.keepers),
             lost=dict(sorted([*ours.lost.items(), *theirs.lost.items()])),
         )
-
-
-def _lowest(ours: dict[str, int], theirs: dict[str, int]) -> dict[str, int]:
-    names = sorted({*ours, *theirs})[:MOST_NAMED]
-    return {name: min(each[name] for each in (ours, theirs) if name in each) for name in names}
-
-
-def _of_rank_0_alone(ours: Findings, theirs: Findings) -> dict[str, int]:
-    """A number has a keeper only if some rank lacks it, since most scripts count on every rank."""
-    if not (ours.state and theirs.state):
-        return {}
-    lacked = {*ours.numbers.keys() ^ theirs.numbers.keys(), *ours.keepers, *theirs.keepers}
-    return {x: 0 for x in sorted(lacked) if ours.numbers.get(x) or theirs.numbers.get(x)}
 
 
 def compare_passes(

@@ -173,7 +173,7 @@ class Loop:
             self._state.begin_loop()  # Its guard must not take that restore for training.
             self._saved, self._session.carried_bytes = [], self.self_check.carried_bytes
             self._session.links = self.self_check.links
-            self._session.reads_carried_data = self.self_check.reads_carried_data
+            self._session.copy_lacks_data = self.self_check.copy_lacks_data
             if self._sharded:
                 self._sharded.begin_loop(self._session, self._order.seed, self._crew)
                 self._has_declared = True

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from samestep.core.carried import READ
 from samestep.core.entries import digest_of
 from samestep.core.errors import UsageError
+from samestep.core.keepers import Keepers
 from samestep.core.messages.agents import Findings
 from samestep.state.digest import StateDigests, changed_names, survey
 from samestep.state.outside.carried import Carried
@@ -15,6 +16,7 @@ from samestep.state.outside.preamble import Preamble
 from samestep.state.outside.restoring import share_of
 from samestep.state.state import State
 from samestep.worker.function_digests import reached_by
+from samestep.worker.glance import Glance
 from samestep.worker.metrics import as_metrics, as_text, check_name
 from samestep.worker.start.environment import own_files
 from samestep.worker.step import Step
@@ -39,9 +41,12 @@ class SelfCheck:
         # that call. It is None if this worker did not run the pass.
         self._names: dict[str, StateDigests] | None = None
         self._carried: Carried | None = None
+        self._glance = Glance()
         self._is_new = True  # Until its first pass.
         self._made: dict[str, int] = {}  # See `Findings.preamble`.
         self._lost: dict[str, int] = {}  # See `Findings`. It is reported until a step is committed.
+        self._voted: set[str] = set()  # The data that this rank kept at its last check,
+        self._told: set[str] = set()  # and at the last that was committed.
         self.has_callback = False  # See `Findings`.
         self.has_peers = False  # Whether other ranks' states are compared with this one.
         self._searched = True  # Whether that has looked since the loop's last pass.
@@ -108,9 +113,13 @@ class SelfCheck:
         self._searched = True
         return self._carried.save()
 
-    def reads_carried_data(self) -> bool:
-        """Whether the step function does. It looks now, since the last pass may have begun that."""
-        return self._carried is not None and self._carried.is_read()
+    def copy_lacks_data(self) -> bool:
+        """Whether a copy of this worker would lack data that the leader may not know it to need.
+
+        It looks now, since the last pass may have begun that.
+        """
+        carried = self._carried
+        return carried is not None and (carried.is_read() or not self._told >= carried.kept.keys())
 
     def links(self) -> str:
         assert self._carried is not None
@@ -119,7 +128,7 @@ class SelfCheck:
     def look_outside(self, *, surely: bool) -> None:
         """Looks for data that the program carries outside the state."""
         assert self._carried is not None
-        if self._carried.look(surely=surely or bool(self._names)):
+        if self._carried.look(surely=self._glance.sees_news() or surely or bool(self._names)):
             self._searched = True
             self._tripwire.renew()
 
@@ -161,7 +170,7 @@ class SelfCheck:
     def begin_pass(self, step: Step) -> None:
         self._names, self._step, self._searched = {}, step, False
         self._rank = step.rank
-        self._lost = {}
+        self._lost, self._told = {}, self._voted
         if self._is_new:  # From now on it may be another's witness.
             self._is_new, self._made = False, self._preamble.digests()
         assert self._carried is not None
@@ -228,6 +237,8 @@ class SelfCheck:
                     f"the state's key {changed[0]!r} changed after job.checkpoint({name!r}). That "
                     "saves the state as the loop's pass leaves it, so call it after the update"
                 )
+        kept = self._carried.kept if self._carried else {}
+        self._voted = set(kept)
         return replace(
             found,
             state=now.digests,
@@ -235,6 +246,5 @@ class SelfCheck:
             unsaved=self._carried.unsaved if self._carried else (),
             saved_modes=self._state.modes.after_pass if layers else (),
             searched=self._searched,
-            keepers=dict.fromkeys(self._carried.collected, self._rank) if self._carried else {},
-            numbers=dict.fromkeys(self._carried.numbers, not self._rank) if self._carried else {},
+            keepers={x: Keepers(self._rank, self._rank, digest=kept[x]) for x in kept},
         )

@@ -73,7 +73,7 @@ class Session:
         self.state: State | None = None
         self.carried_bytes: Callable[[], bytes] = bytes
         self.links: Callable[[], str] | None = None  # It is set when the loop begins.
-        self.reads_carried_data: Callable[[], bool] = bool
+        self.copy_lacks_data: Callable[[], bool] = bool
         self._carried_step: int | None = None  # The last for which it has sent them.
         self.waited_s = 0.0
         self.in_body = False  # It stays true if the body raises.
@@ -253,7 +253,7 @@ class Session:
     def _donate(self, step: int) -> None:
         self.donated_step = step
         snapshot = self.snapshot(step)
-        is_enough = not (step and self.reads_carried_data())
+        is_enough = not (step and self.copy_lacks_data())
         is_enough &= step != self.needs_record_at or not step
         self.queue(Donation(step, block_sizes(snapshot), is_enough), snapshot)
         self.flush()  # Send it now. If the job is finishing, no later message would flush it.

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from samestep.core.entries import LateMetrics, Machine, Policy, Record, Run, Start, Timing, View
 from samestep.core.errors import Exit
+from samestep.core.keepers import Keepers
 from samestep.core.messages.evaluation import Answer, Ask, Grant
 from samestep.core.messages.metrics import MetricRows
 from samestep.core.messages.saving import Join, Saved, SavePlan
@@ -226,9 +227,7 @@ class Findings(Record, frozen=True):
     has_callback: bool | None = None  # Whether the program has called `job.on_metrics`.
     # Digests of the weights of its `Sharded`. They are compared at every step, and not recorded.
     weights: dict[str, int] = field(default_factory=dict)
-    keepers: dict[str, int] = field(default_factory=dict)  # See `StateCheck`.
-    # The other data that passes change, each with whether rank 0's do.
-    numbers: dict[str, bool] = field(default_factory=dict)
+    keepers: dict[str, Keepers] = field(default_factory=dict)  # By the data's name.
 
     def with_work(self, digests: dict[str, int]) -> "Findings":
         """A new worker may have built another first state, so a proof compares what came of it."""

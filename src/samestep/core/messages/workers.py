@@ -172,7 +172,7 @@ class Donation(Record, frozen=True, tag=True):
 
     step: int
     sizes: tuple[int, ...] = ()  # Of its blocks.
-    is_enough: bool = True  # False if the step function reads carried data, which a copy lacks.
+    is_enough: bool = True  # False if a new worker may need carried data, which a copy lacks.
 
 
 class Filled(Record, frozen=True, tag=True):

@@ -5,8 +5,9 @@ job was restored from a checkpoint that held it. If none has, the job goes back 
 For data that cannot be saved, it replays from its first step where that is cheap, and otherwise
 halts until the user chooses.
 
-The lowest rank whose passes fill a container or an array is its *keeper*. The job also goes back
-when a keeper's worker is lost, or its rank goes to another. See journal/keepers.md.
+Each rank that carries saved data is a *keeper* of it. The job also goes back when a keeper's worker
+is lost or its rank goes to another, and when a new rank needs what all others carry. It never takes
+a size that would lose a keeper's data. See journal/keepers.md.
 """
 
 from collections.abc import Collection, Iterable, Sequence
@@ -59,24 +60,28 @@ def must_go_back(
         lacks_saved |= len(kept) < len(members) and not (history.start and history.start.balance)
     if start > history.origin and (ranks := keepers(history, policy)):
         size = _size(each.machine for each in members)  # No replay helps a rank beyond it.
-        lacks_saved |= not all(_stays(history, rank, members) for rank in ranks if rank < size)
+        lacks_saved |= any(rank < size for rank in ranks - _staying(history, members))
+        if size > (old := _size(history.view.machines if history.view else ())):
+            lacks_saved |= any(x.last - x.first + 1 >= old for x in history.checks.keepers.values())
     return (lacks_saved and _is_guarded(policy)) or is_lost(history, policy, start, kept)
 
 
 def keepers(history: History, policy: Policy) -> set[int]:
-    """The ranks whose workers must not begin afresh, since they collect data for the program.
-
-    There are none if going back for that data would lose other data, which no checkpoint holds.
-    """
-    is_possible = _is_guarded(policy) and not _needed(history)
-    return set(history.checks.keepers.values()) if is_possible else set()
+    """The ranks whose workers must not begin afresh, since they carry data for the program."""
+    found = history.checks.keepers.values() if _is_guarded(policy) else ()
+    return set[int]().union(*(range(each.first, each.last + 1) for each in found))
 
 
 def has_lost_keeper(history: History, policy: Policy, heartbeat: Heartbeat) -> bool:
     """With `balance`, its new worker would get a copy of the state with no new view."""
-    machines = history.view.machines if history.view else ()
-    seats = filter(None, (_seat(machines, rank) for rank in keepers(history, policy)))
-    return any(at == heartbeat.machine.id and not _has_state(heartbeat, x) for at, x in seats)
+    if heartbeat.trust and all(heartbeat.trust):
+        return False
+    ranks = keepers(history, policy)
+    seats = _seats(history.view.machines if ranks and history.view else ())
+    return any(
+        at == heartbeat.machine.id and rank in ranks and not _has_state(heartbeat, local_rank)
+        for rank, (at, local_rank) in enumerate(seats)
+    )
 
 
 def moves_keeper(history: History, policy: Policy, leaving: Collection[int]) -> bool:
@@ -86,27 +91,33 @@ def moves_keeper(history: History, policy: Policy, leaving: Collection[int]) -> 
     return max(keepers(history, policy), default=-1) >= _size(before)
 
 
-def without_keeper(history: History, policy: Policy, machines: Sequence[Machine]) -> dict[str, int]:
-    """The data whose keepers' ranks these machines lack, with those ranks."""
-    if not _is_guarded(policy) or policy.recover is Recover.ORIGIN:
-        return {}
-    return {name: rank for name, rank in history.checks.keepers.items() if rank >= _size(machines)}
+def _lost_by_shrinking(history: History, policy: Policy, machines: Sequence[Machine]) -> str:
+    """Says what a job of these machines would lose, or is empty."""
+    size, old = _size(machines), _size(history.view.job_machines if history.view else ())
+    if size >= old or not _is_guarded(policy) or policy.recover is Recover.ORIGIN:
+        return ""
+    gone = {name: x.last for name, x in history.checks.keepers.items() if x.are_lost_at(size)}
+    if not gone:
+        return ""
+    return (
+        f"a job of size {size} would lose what rank {max(gone.values())} has in {listed(gone)}, "
+        "outside `state`"
+    )
 
 
-def check_size(history: History, policy: Policy, machines: Sequence[Machine], wanted: int) -> None:
-    """Raises `MustHalt` if the user asks for a size without the rank that collects some data.
+def shortfall(history: History, policy: Policy, machines: Sequence[Machine], wanted: int) -> str:
+    """Why the job must wait for more of the machines that it wants, or an empty string."""
+    loss = _lost_by_shrinking(history, policy, machines) if len(machines) < wanted else ""
+    return loss and f"{loss} (--recover lossy accepts that)"
 
-    A job that shrinks by itself goes on, since chance may have made that rank a keeper.
-    """
-    old, size = history.view.job_machines if history.view else (), _size(machines)
-    is_resume = not policy.pool and {x.id for x in old}.isdisjoint(x.id for x in machines)
-    is_asked = len(machines) >= wanted and (wanted < len(old) or is_resume)
-    if is_asked and size < _size(old) and (gone := without_keeper(history, policy, machines)):
+
+def check_size(history: History, policy: Policy, machines: Sequence[Machine]) -> None:
+    """Raises `MustHalt` if the size that the user asks for would lose a keeper's data."""
+    if loss := _lost_by_shrinking(history, policy, machines):
         raise MustHalt(
             Exit.USAGE,
-            f"no rank below {min(gone.values())} collects {listed(gone)}, outside `state`, so a "
-            f"job of size {size} would lose that. Resume with more workers, with --recover origin "
-            "to rebuild it, or with --recover lossy. Rank 0 keeps such data at any size",
+            f"{loss}. Resume with more workers, with --recover origin to rebuild it, or with "
+            "--recover lossy to go on without it. Rank 0 keeps its data at any size",
         )
 
 
@@ -114,21 +125,17 @@ def _size(machines: Iterable[Machine]) -> int:
     return sum(machine.workers for machine in machines)
 
 
-def _stays(history: History, rank: int, members: Sequence[Heartbeat]) -> bool:
-    """Whether the worker that has this rank lives, and would keep it."""
-    seat = _seat([each.machine for each in members], rank)
-    if seat is None or history.view is None or seat != _seat(history.view.machines, rank):
-        return False
-    return any(x.machine.id == seat[0] and _has_state(x, seat[1]) for x in members)
+def _staying(history: History, members: Sequence[Heartbeat]) -> set[int]:
+    """The ranks whose workers live, and would keep them."""
+    heard = {each.machine.id: each for each in members}
+    old = _seats(history.view.machines if history.view else ())
+    pairs = enumerate(zip(old, _seats(each.machine for each in members), strict=False))
+    return {rank for rank, (was, now) in pairs if was == now and _has_state(heard[now[0]], now[1])}
 
 
-def _seat(machines: Sequence[Machine], rank: int) -> tuple[int, int] | None:
-    """The id of a rank's agent, and its local rank."""
-    for machine in machines:
-        if rank < machine.workers:
-            return machine.id, rank
-        rank -= machine.workers
-    return None
+def _seats(machines: Iterable[Machine]) -> list[tuple[int, int]]:
+    """For each rank, the id of its agent and its local rank."""
+    return [(each.id, local_rank) for each in machines for local_rank in range(each.workers)]
 
 
 def _has_state(heartbeat: Heartbeat, local_rank: int) -> bool:
@@ -172,7 +179,7 @@ def _is_guarded(policy: Policy) -> bool:
 
 
 def copy_will_do(policy: Policy) -> bool:
-    """Whether a new worker may begin without the carried data that its step function reads."""
+    """Whether a new worker may begin without carried data that its donor has found."""
     return not _is_guarded(policy)
 
 

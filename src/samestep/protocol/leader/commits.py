@@ -81,7 +81,9 @@ def _found_state(tally: Tally, history: History) -> StateCheck:
         found.searched,
         kept,
         found.saved,
-        keepers=found.keepers,
+        keepers={name: each.first for name, each in found.keepers.items()},
+        last_keepers={name: each.last for name, each in found.keepers.items()},
+        unlike=tuple(name for name, each in found.keepers.items() if each.differ),
     )
 
 

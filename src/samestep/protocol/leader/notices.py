@@ -4,10 +4,10 @@ from collections.abc import Iterator
 
 from samestep.core.carried import READ, listed
 from samestep.core.entries import Entry, Policy, Recover, Start, StateSource, Trial, View
+from samestep.core.keepers import Keepers
 from samestep.core.reduce.spec import spell
 from samestep.protocol.agreement import changes
 from samestep.protocol.history import History
-from samestep.protocol.leader.carried import without_keeper
 from samestep.protocol.leader.cover import may_cover
 from samestep.protocol.leader.proofs import rank_to_restart
 from samestep.protocol.overrides import overrides
@@ -20,7 +20,7 @@ class Notices:
     def __init__(self, history: History) -> None:
         self._history = history
         self._nans, self._unsaved = len(history.checks.nans), set(history.checks.unsaved)
-        self._saved = set(history.checks.saved)
+        self._saved, self._kept = set(history.checks.saved), set(history.checks.keepers)
 
     def about(self, entry: Entry) -> Iterator[str]:
         """Call with each entry, once the history has applied it."""
@@ -30,6 +30,10 @@ class Notices:
         if saved := [name for name in history.checks.saved if name not in self._saved]:
             yield _about_saved(history, saved)
         self._saved.update(saved)
+        kept = {name: x for name, x in history.checks.keepers.items() if name not in self._kept}
+        if kept:
+            yield from _about_keepers(history, kept)
+        self._kept.update(kept)
         if fresh := [name for name in history.checks.unsaved if name not in self._unsaved]:
             yield _about_unsaved(history, fresh)
         self._nans = len(history.checks.nans)
@@ -41,32 +45,25 @@ def _about_saved(history: History, names: list[str]) -> str:
     if names == [READ]:  # The data has been named before.
         words = "the program has data outside `state`. "
     if READ not in history.checks.saved:
-        return (
-            f"{words}Checkpoints hold such data, but a worker that is replaced while others live "
-            f"begins it afresh{_about_keepers(history)}"
-        )
+        return f"{words}Checkpoints hold such data"
     return (
         f"{words}Its step function may read some of that, so each new worker sends the job back "
         "to a checkpoint. To avoid that, keep it in `state`"
     )
 
 
-def _about_keepers(history: History) -> str:
-    if not (ranks := sorted({*history.checks.keepers.values()})):
-        return ""
-    return (
-        f". Rank {' or '.join(map(str, ranks))} keeps {listed(history.checks.keepers)}, so the job "
-        "goes back to a checkpoint if that rank's worker is lost"
+def _about_keepers(history: History, kept: dict[str, Keepers]) -> Iterator[str]:
+    policy = history.view and history.view.policy
+    if policy and policy.recover is not Recover.LATEST:
+        return
+    ranks = sorted({rank for each in kept.values() for rank in range(each.first, each.last + 1)})
+    is_needed = ranks[-1] > 0 and any(each.are_lost_at(ranks[-1]) for each in kept.values())
+    shrinking = f", and it cannot go on without rank {ranks[-1]}" * is_needed
+    yield (
+        f"rank {spell(ranks)} keeps {listed(kept)}, so the job replays from a checkpoint whenever "
+        f"such a worker is lost{shrinking}. To avoid that, keep the data in `state` or in "
+        "`step.metrics`, or accept its loss with --recover lossy"
     )
-
-
-def _about_lost_keepers(gone: dict[str, int]) -> Iterator[str]:
-    if gone:
-        yield (
-            f"the job goes on without rank {spell(sorted({*gone.values()}))}, so what was "
-            f"collected there in {listed(gone)}, outside `state`, may be missing. Rank 0 keeps "
-            "such data at any size"
-        )
 
 
 def _about_unsaved(history: History, names: list[str]) -> str:
@@ -95,8 +92,6 @@ def _about_entry(history: History, entry: Entry) -> Iterator[str]:
             f"the job goes on from step {entry.start} while new workers start. They run no "
             "pass until they have the state, so what only their ranks do there is missing"
         )
-    if isinstance(entry, View) and entry.policy:
-        yield from _about_lost_keepers(without_keeper(history, entry.policy, entry.job_machines))
     match entry:
         case Start():
             if found := changes(history):

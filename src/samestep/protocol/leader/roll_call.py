@@ -146,7 +146,7 @@ class RollCall:
             self._wait_for("a machine that holds a checkpoint")
             return None
         carried.check_fork(self._history, roster.policy)
-        carried.check_size(self._history, roster.policy, machines, wanted)
+        carried.check_size(self._history, roster.policy, machines)
         answers = (roster.heartbeats.get(each.id) for each in machines)
         kept = [each for each in answers if each and each.step == recovery.start]
         # A plan that keeps live workers has been checked.

@@ -1,13 +1,14 @@
 """What a leader keeps for its whole term, and how it tells the agents what to do."""
 
+from collections.abc import Sequence
 from enum import Enum, auto
-from functools import partial
 
 from msgspec.structs import replace
 
 from samestep.core.entries import Commit, Machine, StateCheck, View
 from samestep.core.messages.agents import Action, Directive, Heartbeat, HeartbeatReply
 from samestep.protocol.history import History
+from samestep.protocol.leader import carried, shards
 from samestep.protocol.leader.checkpoint_schedule import CheckpointSchedule
 from samestep.protocol.leader.deadlines import Deadlines
 from samestep.protocol.leader.delivery import Delivery
@@ -15,7 +16,6 @@ from samestep.protocol.leader.invitations import Invitations
 from samestep.protocol.leader.pace import Pace
 from samestep.protocol.leader.roster import Roster
 from samestep.protocol.leader.routing.choice import RoutingChoice
-from samestep.protocol.leader.shards import shortfall
 from samestep.protocol.ports import LeaderPort
 
 
@@ -32,7 +32,7 @@ class Term:
         view = history.view
         self.port, self.history = port, history
         self.roster = Roster(port.now(), view.policy if view else None)
-        self.roster.shortfall = partial(shortfall, history)
+        self.roster.shortfall = self._shortfall
         self._refusal = ""
         self.directive = Directive(
             number,
@@ -80,6 +80,10 @@ class Term:
     def wanted_machines(self) -> int:
         resize, base = self.history.resize, self.roster.policy.machines
         return resize.machines if resize and resize.base == base else base
+
+    def _shortfall(self, machines: Sequence[Machine]) -> str:
+        lack, policy = shards.shortfall(self.history, machines), self.roster.policy
+        return lack or carried.shortfall(self.history, policy, machines, self.wanted_machines)
 
     @property
     def balances(self) -> bool:

@@ -171,7 +171,7 @@ class LocalWorkers:
     def go_back_for_data(self) -> str:
         """A copy of the state is not enough for a new worker. Returns that as a trouble."""
         self.rewind = True
-        return "a new worker would lack data that the step function reads"
+        return "a new worker would lack data that the program carries outside `state`"
 
     def replace_all(self) -> None:
         for worker in list(self.all):

@@ -8,16 +8,24 @@ that later, and `restoring.py` makes the same changes in a process that has just
 """
 
 import sys
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
 import msgspec
+from xxhash import xxh3_64_intdigest
 
 from samestep.core.carried import ALL_STEPS, MADE, MOST_NAMED, NOTHING_SINCE, READ, listed
-from samestep.state.outside.census import Census, Known
+from samestep.core.entries import digest_of
+from samestep.core.keepers import REST
+from samestep.state.outside.census import Census, Known, Path
 from samestep.state.outside.changes import Change, Reads, Search
+from samestep.state.outside.encoding import Encoder
+from samestep.state.outside.frames import names_read
+from samestep.state.outside.interpreter import CannotSave
 from samestep.state.outside.links import Links, as_text
 from samestep.state.outside.parts import running
+from samestep.state.outside.parts.base import Elements
 from samestep.state.outside.parts.held import find_held, is_held
 from samestep.state.outside.preamble import Preamble, is_record
 from samestep.state.outside.relative import relative_counts
@@ -52,8 +60,7 @@ class Carried:
     ) -> None:
         self.names: tuple[str, ...] = ()  # What a checkpoint would hold,
         self.unsaved: tuple[str, ...] = ()  # and what it would lack.
-        self.collected: tuple[str, ...] = ()  # The containers and arrays that only passes use,
-        self.numbers: tuple[str, ...] = ()  # and the other data.
+        self.kept: dict[str, int | None] = {}  # What this rank keeps. See `Keepers.digest`.
         self.lost: dict[str, int] = {}  # What the restore lacked, each up to a step.
         self._values, self._census, self._modules = values, Census(), frozenset(sys.modules)
         self._since, self._chances, self._has_warned = step, 1, False
@@ -61,12 +68,15 @@ class Carried:
         self._program, self._preamble, self._reads = program, preamble, reads
         self._of_passes: set[str] | None = set()  # Labels, which are kept until the first pass.
         self._of_body: set[str] = set()
+        self._borrowed: dict[str, int | None] = {}  # See `Load`. Each has its first digest.
         self._is_touched = False  # See `note_touched`. The next search clears it.
 
         sampler = Sampler(Saved(values))
         self._relative = relative_counts()
         self._held = find_held(stack_of(find_roots(self._relative, {})[0]))
         roots, covered = find_roots(self._relative, self._held)
+        frames = (x.value for x in roots.values() if type(x.kind) is running.Frame)
+        self._wanted = {name for x in frames for name in names_read(x.f_code, x.f_lasti)}
         self._census.roots = known = {key: Known((key,), root.kind) for key, root in roots.items()}
         reached = self._census.take([(roots[x].value, known[x]) for x in roots], sampler, covered)
         self._links = Links(self._census, reached, [*firsts, *sampler.saved.by_name.values()])
@@ -124,6 +134,7 @@ class Carried:
         if not (changes or lacking or search.left):
             return NOTHING_SINCE + b"%d" % self._since if self._since else b""
         load = Load(self._since, changes, sorted(lacking), sorted(search.left), self._program)
+        load.borrowed = sorted(self._borrowed)
         data = bytes([VERSION]) + msgspec.msgpack.encode(load)
         if len(data) > _LARGE_BYTES and not self._has_warned:
             self._has_warned = True
@@ -138,7 +149,8 @@ class Carried:
     def _search(self, *, whole: bool, in_full: Reads | None = None) -> tuple[Search, set[str]]:
         roots, covered = find_roots(self._relative, self._held)
         saved = Saved(self._values)
-        search = Search(self._census, Sampler(saved), self._modules, whole=whole)
+        sampler = Sampler(saved)
+        search = Search(self._census, sampler, self._modules, whole=whole)
         search.run(roots, covered, in_full)
         links = {each.label: each for each in self._links.find(roots, saved)}
         search.changes = [*links.values(), *(x for x in search.changes if x.label not in links)]
@@ -146,14 +158,39 @@ class Carried:
             self._unsaved_by_last_save = search.unsaved
         unsaved = search.unsaved | self._unsaved_by_last_save
         self.unsaved = tuple(sorted(unsaved)[:MOST_NAMED])
-        read = self._read(search)
-        marks = {READ} if read else set()
-        of_passes = [x for x in search.changes if not (x.is_bodys or x.label in read)]
-        filled = _names(each for each in of_passes if each.label in search.collections)
-        self.collected = tuple(sorted(filled - unsaved)[:MOST_NAMED])
-        self.numbers = tuple(sorted(_names(of_passes) - filled - unsaved)[:MOST_NAMED])
+        marks = {READ} if self._read(search) else set()
+        self.kept = self._kept(search, sampler, unsaved)
         self.names = tuple(sorted(_names(search.changes) - unsaved | marks)[:MOST_NAMED])
         return search, set(roots)
+
+    def _kept(self, search: Search, sampler: Sampler, unsaved: set[str]) -> dict[str, int | None]:
+        """What only the step function changes and names, such as a cache, needs no keeper."""
+        parts = defaultdict(list)
+        for change in (x for x in search.changes if not (x.is_quiet or x.name in unsaved)):
+            if not change.is_bodys or change.name.rpartition(".")[2] in self._wanted:
+                item = search.items.get(change.label, change.node)
+                parts[change.name].append((change.label, self._digest(item, sampler)))
+        digests = {name: digest_of(sorted(each)) for name, each in sorted(parts.items())}
+        firsts = ((name, first) for name, first in self._borrowed.items() if name in digests)
+        self._borrowed = {x: digests[x] for x, first in firsts if first in (None, digests[x])}
+        found = [(x, None if x in self._borrowed else digest) for x, digest in digests.items()]
+        rest = [digest for _, digest in found[MOST_NAMED:]]
+        more = {REST: digest_of(rest) if any(rest) else None} if rest else {}
+        return dict(found[:MOST_NAMED]) | more
+
+    def _digest(self, item: Any, sampler: Sampler) -> int:
+        """Of all that a checkpoint would hold of it, so it is the same in any process."""
+
+        def path_of(value: Any) -> Path | None:
+            return known.path if (known := self._census.find(value, sampler.saved)) else None
+
+        if type(item) is Elements:
+            return sampler.digest(item)  # This makes no copy.
+        try:
+            node = Encoder(sampler, self._modules, whole=True).encode(item, "", path_of)
+        except CannotSave:  # The next checkpoint names it.
+            return 0
+        return xxh3_64_intdigest(msgspec.msgpack.encode(node))
 
     def _read(self, search: Search) -> set[str]:
         """Marks the changes. Returns those that a pass made and the step function can reach."""
@@ -178,6 +215,7 @@ class Carried:
         if (share := share_of(data, rank)) is None:
             return
         self._since = 0  # The job goes on only if nothing is lost, or the user accepts the loss.
+        self._borrowed = dict.fromkeys(share.borrowed)
         restore = Restore(self._census, roots, saved)
         self._of_passes = {x.label for x in (*share.own, *share.common) if not x.is_bodys}
         is_edited = share.program != self._program

@@ -97,7 +97,7 @@ class Search:
     ) -> None:
         self.changes: list[Change] = []
         self.owners: dict[Path, tuple[Any, Kind | None]] = {}  # Those of the changes.
-        self.collections: set[str] = set()  # The labels of those that are containers or arrays.
+        self.items: dict[str, Any] = {}  # What the changed parts hold, by the changes' labels.
         self.unsaved: set[str] = set()
         self.left: set[str] = set()  # The names that have come to hold what is no data.
         self._census, self._sampler, self._saved, self._whole = (
@@ -204,8 +204,7 @@ class Search:
                 reach = partial(self._reach, title, key, ())
                 change.node = self._encoder.encode(item, change.label, reach)
                 saved[key] = change
-                if containers.is_collection(known.kind) or containers.has_items(item):
-                    self.collections.add(change.label)
+                self.items[change.label] = item
             except CannotSave:
                 if change.is_quiet or (parts.is_librarys and not key.endswith(HOOKS)):
                     left += [key] * self._is_missed(item) * (not change.is_quiet)

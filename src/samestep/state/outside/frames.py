@@ -93,6 +93,18 @@ def temporaries(code: CodeType, offset: int, flags: frozenset[str]) -> frozenset
     return frozenset([*unread, *names("STORE", targets)])
 
 
+@cache
+def names_read(code: CodeType, offset: int) -> frozenset[str]:
+    """The variables and attributes that code which waits at `offset` may still load."""
+    listing = _listing(code)
+    targets = (x.argval for x in listing if x.opcode in dis.hasjrel and x.offset > offset)
+    start = min([offset, *targets])
+    ahead = [x for x in listing if x.offset >= start]
+    attributes = (x.argval for x in ahead if x.opname in ("LOAD_ATTR", "LOAD_METHOD"))
+    variables = (name for x in ahead for verb, name in _uses(x) if verb == "LOAD")
+    return frozenset([*attributes, *variables])
+
+
 class OpenLoop(NamedTuple):
     """A `for` or a `yield from` whose iterator lies on a frame's stack."""
 

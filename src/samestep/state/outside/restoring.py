@@ -32,6 +32,7 @@ class Load(msgspec.Struct, array_like=True):
     unsaved: list[str]
     left: list[str]  # See `Search`.
     program: int = 0  # A digest of its source.
+    borrowed: list[str] = []  # The names that it took from other ranks, and has not changed since.
 
     def by_name(self) -> dict[str, list[Change]]:
         found = defaultdict(list)
@@ -65,6 +66,7 @@ class Share(NamedTuple):
     unsaved: list[str]
     left: list[str]
     program: int
+    borrowed: list[str]
     givers: int = 0  # How many ranks agree on `common`.
 
 
@@ -77,7 +79,7 @@ def share_of(saved: Sequence[bytes | None], rank: int) -> Share | None:
     heads = {at: _since(data) for at, data in given.items()}
     since = min(heads.values())
     if heads.get(rank) == since:
-        return Share(own.changes, [], [], since, own.unsaved, own.left, own.program)
+        return Share(own.changes, [], [], since, own.unsaved, own.left, own.program, own.borrowed)
     whole = list({bytes(given[at]): None for at, each in heads.items() if each == since})
     first = read_load(whole[0])
     encode, mine = msgspec.msgpack.encode, own.by_name()
@@ -95,6 +97,7 @@ def share_of(saved: Sequence[bytes | None], rank: int) -> Share | None:
         first.unsaved,
         first.left,
         first.program,
+        sorted(agreed),
         list(heads.values()).count(since),
     )
 

@@ -23,7 +23,7 @@ from samestep.state.outside.parts.base import (
 )
 from samestep.state.outside.parts.objects import set_attribute
 from samestep.state.outside.saved import Saved
-from samestep.state.tensors import imported_torch, is_tensor, view_of
+from samestep.state.tensors import imported_torch, view_of
 
 
 class Container(Kind):
@@ -131,15 +131,6 @@ class Drawn:
 
     def __init__(self, state: Any) -> None:
         self.state = state
-
-
-def is_collection(kind: Kind | None) -> bool:
-    return type(kind) in (Container, Buffer, Array, Tensor)
-
-
-def has_items(value: Any) -> bool:
-    is_array = is_a(value, np.ndarray) or is_tensor(value)
-    return value.ndim > 0 if is_array else is_a(value, list | dict | set | deque)
 
 
 def is_container(kind: Kind | None) -> bool:
