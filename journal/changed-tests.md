@@ -272,3 +272,15 @@ Each row now draws its own id. No assertion changed.
 A wrong guess: a successor that has only run the pass of step 5 was thought to spare the replay. It does not, since no vote has compared its state yet.
 
 The new database ids in `test_a_note_holds_only_while_the_seat_was_kept` were read independently. Both guards of a row share one, so it is as strict.
+
+## Every rank is a keeper
+
+These pinned the loss of [a rank's own data](bugs/ranks-own-data-lost.md).
+
+| Test | Change |
+| --- | --- |
+| `test_losses_and_what_the_step_function_collects_cost_a_fault_no_replay` | Rank 1 lost its list. The same count of passes is now required where only rank 0 has the list, and for the old program under `--recover lossy` |
+| `test_an_optimizer_left_out_of_the_state`, `test_a_young_job_that_was_stopped_for_other_bits_begins_again` | They give `--recover lossy` to get their exit 4. By default such a job now ends in the unbroken run's bits, which `test_a_replay_rebuilds_such_an_optimizer` requires. That also has the lone survivor's test |
+| `test_a_pool_goes_on_and_names_the_data`, `test_a_job_above_its_minimum_does_too` | The job must now wait by name, and go on when a machine comes. The first is renamed |
+| `test_what_no_keeper_holds_outlasts_a_kill` | It passes, as `test_what_every_rank_carries_outlasts_a_kill`. Its sum has another name, since the loop overwrote `total` |
+| The two tests of a refused size | They expect the refusal's new words |

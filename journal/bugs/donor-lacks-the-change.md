@@ -11,6 +11,10 @@ computed without the change. With `state=None`, any rank's change could be misse
 If the worker dies within that pass, every other process has seen the same bytes from both. So whatever the job does for the first, it does for every program: it must run the pass again,
 which needs the state before it, and so a checkpoint. That is `--recover origin`, or a replay at every fault. Such a step function depends on the rank, which the third rule forbids.
 
+**Data that the step function does not read** has the same gap, and a longer one. [Keepers](../keepers.md) close it where the donor has made the change too, or a check of the state has come between.
+That is the next step for a small state, and at most 64 for a large one. A change deeper than a variable's first 64 items or attributes, or inside a tensor or a large array, waits for the next search or checkpoint.
+So does the news that ranks have begun to differ in data that they all had, which matters only to a shrink. Keepers do not narrow the first case, which no survivor can see.
+
 **Tests.** `tests/interface/test_data_that_is_read.py`. `tests/open/test_late_data.py` is expected to fail.
 
 ## An independent attempt to refute that

@@ -10,6 +10,8 @@ and exited 2 with "no rank below 3 collects `slow`". It was never released.
 **Fix.** It refuses only a size that the user has asked for: the job has all the machines that it wants, and either wants fewer than before or, outside a pool, has only new agents.
 Otherwise the job goes on with no replay, and logs the name. So the data is [lost](ranks-own-data-lost.md), unless its worker lives on under a lower rank.
 
+**Since then.** That loss was a wrong answer, so the pool now waits for a machine, which is the first way below. `--recover lossy` lets it go on.
+
 **What held.** On pools of the same size, rank 0 kept a list of losses, a best loss, a tqdm bar, a CSV writer and TensorBoard's. Its machine was killed twice, had SIGTERM, and was drained, and
 another was killed. Three such runs, one with `balance`, ended with one digest, and the two with the list had all 200 losses.
 

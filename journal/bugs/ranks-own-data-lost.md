@@ -1,19 +1,18 @@
-# Data that only one rank carries is lost with its worker (fixed in part)
+# Data that only one rank carries is lost with its worker (fixed)
 
 **How it shows.** One rank collects rows, and writes them after the loop. Its worker is replaced while others live, or the job resumes without that rank.
 The job exits 0, and the file lacks rows. 0.4.0 lost them at the kill too, but a later resume replayed the job or was refused.
 
 **Cause.** A new worker gets only the state, and a checkpoint gives each rank only its own data.
 
-**Fix.** [The lowest rank that fills a container or an array is its keeper](../keepers.md). Its loss sends the job back to a checkpoint, and a resize or a resume to a size without it is refused by name.
+**Fix.** [Each rank that carries data is a keeper](../keepers.md). Its loss sends the job back to a checkpoint. A size that would lose its data is refused by name, or the job waits for machines.
+A first fix made only the lowest rank that fills a container its keeper, which left a sum and the other ranks' rows to begin afresh.
 
-**What is left.** A replaced worker still begins afresh a plain number, unless it is rank 0's and some rank lacks it, and a list that a lower rank fills too, even with other rows. So does a keeper in a job with data that cannot be saved,
-or before a search has named its data. A replay at every fault would mend these, so they are a choice of cost, and not impossible.
-A job that [shrinks by itself](pool-halts-without-a-keeper.md) below a keeper's rank loses that data too, and logs its name.
+**What is left.** [A first change that only the lost rank had just made](donor-lacks-the-change.md).
 
 **Mended beside it.** A job of one that resumed on more workers gave each a copy of the rows that its step function had collected. Such a list now stays with its rank.
 
-**Tests.** `tests/interface/test_keepers.py`, in which `test_what_no_keeper_holds_outlasts_a_kill` is expected to fail.
+**Tests.** `tests/interface/test_keepers.py` and `tests/faults/test_lost_keepers.py`. The expected failure for a sum had failed for the wrong reason: it reused the name of the loop's `total`.
 
 ## Ways that were weighed first
 

@@ -330,17 +330,18 @@ def test_an_added_machine_has_the_data_that_its_step_function_reads(shell):
     assert (result(done), "size 3" in done.out) == (70, True)
 
 
-def test_losses_and_what_the_step_function_collects_cost_a_fault_no_replay(shell):
+@pytest.mark.parametrize(("who", "recover"), [("job.rank == 0", "latest"), ("True", "lossy")])
+def test_losses_and_what_the_step_function_collects_cost_a_fault_no_replay(shell, who, recover):
     before = """
         losses, rows = [], []
         def gradient(part):
             rows.extend(part.ids)
             return {"g": np.ones(2) * len(part.ids)}
     """
-    loop = PASSES + "losses.append(n)\nif (n, job.rank) == (9, 1): die_once()"
+    loop = PASSES + f"if {who}: losses.append(n)\nif (n, job.rank) == (9, 1): die_once()"
     write(shell, before=before, loop=loop)
     run(shell, "--until", 4, workers=3, code=75)
-    assert run(shell, workers=3).out.count("pass 5") == 3
+    assert run(shell, "--recover", recover, workers=3).out.count("pass 5") == 3
 
 
 def test_data_that_an_edit_has_renamed_is_refused_until_it_is_rebuilt(shell):
