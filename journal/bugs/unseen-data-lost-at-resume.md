@@ -106,6 +106,8 @@ The objection was that each progress bar and logger would be named. They hold a 
 Seventeen programs with real libraries were resumed in one process. None was refused, and fifteen saw what the unbroken run saw. Those that carried something were `rcParams`, scikit-learn's
 scaler and SGD, a graph of NetworkX and a table of wandb. A table of Rich got its rows without their cells, so objects in small containers are now followed too. A `ConfigParser` is still lost, since it is not all data.
 
+`add_special_tokens` was still lost, since it leaves an `AddedToken` in an attribute, and an object that comes to hold what cannot be saved begins afresh as a whole. Such a token is now saved, and a resume names any other such object in the log. Refusing it would stop a program that fits a forest anew in each pass.
+
 **Cost.** Each search reads a native state. Six passes, each with a sample and a save, took 0.44 s of CPU with a tokenizer of 128,000 words, and about 0.05 s without. Those are single runs on a busy host.
 A pass that changes such an object now costs each new worker a replay from a checkpoint.
 

@@ -32,6 +32,12 @@ CHANGES = {
     ),
     "a native tokenizer": ("tokenizers", WORDS, "k = x.add_tokens(['b'])", "x.encode('b').ids"),
     "a tokenizer around one": ("transformers", FAST, "x.add_tokens(['b'])", "x('b').input_ids"),
+    "a special token": (
+        "transformers",
+        FAST,
+        "x.add_special_tokens({'additional_special_tokens': ['<x>'], 'pad_token': '<p>'})",
+        "x('<x>').input_ids, x.all_special_tokens, x.pad_token_id",
+    ),
     "a module's dict": (
         "heapq",
         "vars(heapq).update(params={'k': 1})",
@@ -73,3 +79,11 @@ def test_it_counts_as_read_by_the_step_function(program):
 def test_what_holds_more_than_data_is_left_to_the_process(program, first, change, monkeypatch):
     monkeypatch.setitem(__import__("sys").modules, "held", pytest)
     assert program.write(first, change).run().data[3] == b""
+
+
+def test_an_object_that_comes_to_hold_more_than_data_is_named_at_a_resume(program, capsys):
+    program.write(
+        "from email.message import Message; x = Message()", "x.set_unixfrom(threading.Lock())"
+    )
+    assert program.run(program.run(), 3).carried.lost == {}
+    assert "begins `x` afresh" in capsys.readouterr().err

@@ -118,6 +118,8 @@ class Decoder:
                 return ArrayType(code, raw) if code else bytearray(raw)
             case ["random", kind, state]:
                 return generators.with_state(kind, self._value(state), None)
+            case ["token", fields]:
+                return loaded("tokenizers", "AddedToken")(**self._value(fields))
             case ["method", parts]:
                 return MethodType(*self._value(parts))
             case ["partial", parts]:

@@ -171,6 +171,8 @@ class Encoder:
             return ["buffer", kind is ArrayType and value.typecode, content]
         if (generator := generators.kind_of(value)) is not None:
             return ["random", generator, self._node(generators.get_state(value))]
+        if (kind.__module__, kind.__name__) == ("tokenizers", "AddedToken"):
+            return ["token", self._node(value.__getstate__())]
         if kind is MethodType:
             return ["method", self._node((value.__func__, value.__self__))]
         if kind is partial:
