@@ -103,3 +103,19 @@ def test_a_view_that_loses_a_machine_takes_every_spare_that_is_ready(begin, with
         assert job.world.run(10, lambda: history.view != view)
     assert len(history.view.machines) == 5
     comes_to(job, history.cursor + 4)
+
+
+@pytest.mark.parametrize("has_grown", [False, True])
+def test_a_pool_that_has_taken_a_machine_in_needs_no_self_test(begin, has_grown):
+    job = begin(first=4, checkpoint_every_s=0.3)
+    history = job.referee.history
+    add(job, has_grown)
+    assert job.world.run(20, lambda: len(history.view.machines) == 4 + has_grown)
+    comes_to(job, history.cursor + 4)
+    job.agents()[0].die()
+    comes_to(job, history.cursor + 8)
+    for agent in job.agents():
+        agent.die()
+    add(job, 3)
+    comes_to(job, history.cursor + 4)
+    assert any("self-test" in each.reason for each in history.recent_views) != has_grown

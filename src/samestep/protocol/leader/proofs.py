@@ -16,12 +16,13 @@ on *trial*: the ledger notes its results, and the job must arrive at them from a
 
 No proof sees a variable outside `state` that a resume resets on all ranks alike. The *self-test*
 looks for one: it puts the first new step on trial, and restarts one worker, whose variables then
-differ from the others'. It finds mistakes, and proves nothing.
+differ from the others'. It finds mistakes, and proves nothing. A pool that has just taken a machine
+in has had that test.
 """
 
 from collections.abc import Iterable, Mapping, Sequence
 from enum import Enum, auto
-from itertools import takewhile
+from itertools import pairwise, takewhile
 
 from samestep.core.carried import MADE, listed
 from samestep.core.entries import Commit, Policy, Restart, StateSource, Trial, View
@@ -108,7 +109,9 @@ def witness(view: View, heartbeats: Sequence[Heartbeat]) -> int | None:
 # Trials.
 
 
-def self_test_step(history: History, view: View, policy: Policy) -> int | None:
+def self_test_step(
+    history: History, view: View, policy: Policy, heartbeats: Iterable[Heartbeat]
+) -> int | None:
     """The step at which a view that is just beginning runs the self-test, if it does."""
     stateless = history.start is not None and history.start.settings.stateless
     # A failure in the loop's pass leads to a resume, so a test could otherwise cause the next one.
@@ -121,6 +124,9 @@ def self_test_step(history: History, view: View, policy: Policy) -> int | None:
         return history.origin + _NEW_JOB_TESTED_AT
     resumed = view.source is StateSource.CHECKPOINT and history.origin < view.start < history.cursor
     resumed &= not view.ahead  # A survivor's variables differ from the new workers' already.
+    # An empty pool keeps its program, unless a launcher of all its agents resumes it.
+    if history.runs.is_proven_pool and not any(each.process.crew for each in heartbeats):
+        resumed &= not _has_taken_in(history)
     # The worker that it restarts would lose the carried data that it has just been given.
     return history.cursor if resumed and policy.self_test and not history.checks.saved else None
 
@@ -142,6 +148,20 @@ def rank_to_restart(history: History) -> int | None:
     working = min(view.world_size, trial.commit.slots, *batches)
     # With `balance`, any rank but the first may be left without records.
     return 0 if start.balance and working < view.world_size else working - 1
+
+
+def _has_taken_in(history: History) -> bool:
+    """Whether a machine has lately come to workers that had run passes, and has proved itself."""
+    entered = set[int]()
+    for old, view in pairwise(history.recent_views):
+        members, lacking = {each.id for each in view.machines}, {*view.needy, *view.behind}
+        if view.source is not StateSource.LIVE:
+            entered.clear()
+        elif entered & members - lacking and view.start < history.cursor:
+            return True
+        elif view.start > old.start:
+            entered |= lacking.difference(each.id for each in old.machines)
+    return False
 
 
 def _is_self_test(view: View) -> bool:

@@ -47,7 +47,9 @@ class Running:
         self._untested = bool(view.needy) or (
             proofs.least_trust(term.member_heartbeats) <= Trust.COMPUTE_UNTESTED
         )
-        self._self_test_step = proofs.self_test_step(term.history, view, term.roster.policy)
+        self._self_test_step = proofs.self_test_step(
+            term.history, view, term.roster.policy, term.member_heartbeats
+        )
         if shards.is_at_risk(term.history, view):
             term.checkpoint_schedule.hasten()
         term.routing_choice.enter_view(view)
