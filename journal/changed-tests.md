@@ -284,3 +284,13 @@ These pinned the loss of [a rank's own data](bugs/ranks-own-data-lost.md).
 | `test_a_pool_goes_on_and_names_the_data`, `test_a_job_above_its_minimum_does_too` | The job must now wait by name, and go on when a machine comes. The first is renamed |
 | `test_what_no_keeper_holds_outlasts_a_kill` | It passes, as `test_what_every_rank_carries_outlasts_a_kill`. Its sum has another name, since the loop overwrote `total` |
 | The two tests of a refused size | They expect the refusal's new words |
+
+## The first and the last state in `join`
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `test_a_copy_of_first_weights_that_a_new_worker_cannot_build_is_the_jobs` | It expects the right result, where it expected a refusal | The worker now gets the first state. `test_other_first_state.py` has the refusal |
+| `test_a_program_that_begins_no_loop_is_refused` | Its job is stopped, not finished | A finished job gives the last state, which `test_no_step_left.py` checks |
+| `test_only_the_last_weights_are_exported` | The guard that exits prints the result too | That guard is now taken, with the last weights |
+| `test_a_first_step_that_is_only_shown_costs_a_finished_job_no_replay` | Replaced by `test_a_finished_job_that_is_not_asked_where_it_begins_replays_nothing` | Any read now costs that replay, since the source is no longer asked |
+| `test_other_first_weights_do_no_harm_to_an_ordinary_preamble` | It keeps the rank, not the first step | With no checkpoint of step 0, whole numbers are compared too |

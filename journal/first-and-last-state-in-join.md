@@ -22,16 +22,19 @@ A plain value now counts as new unless the same place had it at `join`. Before, 
 
 ## A worker with no step left
 
-It gets the last state in `join`, as in 0.4.0. Of the two possible mistakes, only this one can be noticed in time: if the program does ask its loop for a step, and its
-preamble has made anything but what the checkpoint records, has changed the state or has raised, the worker ends there. The job goes back to a checkpoint, and the next worker
-sees the first state. The reader of source that guessed whether a loop might be skipped is gone.
+It gets the last state when the program reads `job.first_step` or `job.restarted`. If it then asks its loop for a step, or raises, the worker ends there. The job goes back to a
+checkpoint, and the next worker sees the first state. The reader of source that guessed whether a loop might be skipped is gone.
+
+**What failed.** At first every such worker got the last state in `join`, and went back only if its preamble's samples differed from the checkpoint's record. That also served a skip on a file. An independent
+test found wrong answers with exit 0 within minutes: a copy of a large array with few trained rows, a JAX array, a pandas series, a sparse matrix, and `np.save` of the first weights.
+A sample can show that two preambles differ, but never that they are alike.
 
 | Option | Why not |
 | --- | --- |
 | Never begin a worker with no step left | A program that skips on `job.restarted` or on a file skips all the same |
-| Restore at a read of `first_step` or `restarted` | It misses a file or an argument, and a progress bar above `base_lr = ...` would bring the old bug back |
-| Go back whenever such a worker asks for a step | Every finished job would pay a replay to be run again |
+| Restore at such a read with steps left too | A progress bar above `base_lr = ...` would bring the old bug back |
+| Give the last state in `join`, and always go back at the loop | Every finished job would pay a replay to be run again |
+| Give it in `join`, and at the loop start the worker again at the same step, with the first state | It would be exact, serve a skip on a file, and need no replay. It changes how every finished job is run again, and was not tried |
 
-**What that costs.** A finished job whose preamble keeps a value from the state or from `job.first_step` is run again by a replay from the checkpoint before. A copy of a live state has no
-record, so after a kill in the last pass any kept value costs that replay. What such a preamble only prints or writes is of the last state, as in 0.4.0.
-If the job carries data outside `state`, a read of `job.first_step` goes back at once, since only the loop restores that data.
+**What that costs.** A finished job that reads either attribute before its loop, as for a progress bar, is run again by a replay from the checkpoint before. A fork with no step of its own has
+no such checkpoint, and exits 1. If the job carries data outside `state`, a read of `job.first_step` goes back at once, since only the loop restores that data.

@@ -24,14 +24,28 @@ def test_only_the_last_weights_are_exported(shell, guard):
     assert {*(shell.folder / "exported").read_text().split()} == {"12.0"}
 
 
-def test_a_first_step_that_is_only_shown_costs_a_finished_job_no_replay(shell):
-    write(shell)
-    edit(shell, LOOP, f"print('from', job.first_step)\n    {LOOP}")
+def test_a_finished_job_that_is_not_asked_where_it_begins_replays_nothing(shell):
+    write(shell, loop="print('pass')", after="print('k is', k)")
+    edit(shell, LOOP, f"k = int(state['w'][0])\n    {LOOP}")
     run(shell)
-    assert "from 12" in run(shell).out
+    out = run(shell).out
+    assert "pass" not in out and out.count("k is 0") == 2
 
 
-@pytest.mark.parametrize("ground", ["job.restarted", "os.path.exists('exported')"])
+@pytest.mark.parametrize("read", ["pass", "print(job.first_step)", "print(job.restarted)"])
+def test_a_preamble_that_keeps_no_variable_ends_with_the_first_weights(shell, read):
+    write(shell)
+    edit(shell, LOOP, f"{read}; np.savetxt('first', state['w'], '%d')\n    {LOOP}")
+    for _ in range(2):
+        assert result(run(shell, workers=1)) == 12
+        assert (shell.folder / "first").read_text().split() == ["0", "0"]
+
+
+OPEN = pytest.mark.xfail(strict=True, reason="skipped-loop-exports-first-weights")
+OWN_FILE = pytest.param("os.path.exists('exported')", marks=OPEN)
+
+
+@pytest.mark.parametrize("ground", ["job.restarted", OWN_FILE])
 def test_nor_does_a_program_that_skips_the_loop_of_a_finished_job(shell, ground):
     write(shell, inside=EXPORT)
     edit(shell, LOOP, f"{LOOP[:-1]} if not {ground} else ():")
@@ -52,7 +66,7 @@ PREAMBLES = {
 def test_a_preamble_that_depends_on_the_state_runs_again_with_the_first(shell, case):
     kill = "if (n, job.rank) == (11, 0): die_once()"
     write(shell, before="k = 1", loop=kill, after="print('k is', k)")
-    edit(shell, LOOP, f"{PREAMBLES[case]}\n    {LOOP}")
+    edit(shell, LOOP, f"print(job.first_step)\n    {PREAMBLES[case]}\n    {LOOP}")
     for _ in "with a kill in the last pass", "again":
         done = run(shell, workers=3)
         assert result(done) == 12 and done.out.count("k is") == done.out.count("k is 0") == 3
@@ -65,7 +79,7 @@ def test_a_program_that_can_tell_that_no_step_is_left_has_its_carried_data(shell
         assert run(shell).out.count("seen 12") == 2
 
 
-@pytest.mark.xfail(strict=True, reason="skipped-loop-exports-first-weights")
+@OPEN
 def test_a_program_that_skips_its_loop_with_steps_left_exports_no_first_weights(shell):
     write(shell, inside=EXPORT)
     edit(shell, LOOP, f"{LOOP[:-1]} if not job.restarted else ():")

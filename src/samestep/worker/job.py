@@ -137,8 +137,7 @@ class Job:
         self.id = f"{admit.job:016x}"
         """The job's id, as `samestep status` shows it. A resume keeps it, but a fork does not."""
         self._first_step = admit.step
-        self.restarted = admit.step > 0 or admit.replayed
-        """Whether the job had committed steps before this process joined it."""
+        self._restarted = admit.step > 0 or admit.replayed
         program = digest_of((start.command, sorted(own_files().reached.items())))
         self._evaluator = Evaluator(link, state, order.seed, program=program)
         self._loop = Loop(link, admit, order, feed, state, self._evaluator, start, snapshot)
@@ -149,7 +148,14 @@ class Job:
         """The step at which this process's loop begins."""
         if self._loop.lacks_last_data:
             go_back_a_step()  # The program could tell that it may skip the loop, which restores it.
+        self._loop.tell_of_restart()
         return self._first_step
+
+    @property
+    def restarted(self) -> bool:
+        """Whether the job had committed steps before this process joined it."""
+        self._loop.tell_of_restart()
+        return self._restarted
 
     @property
     def rank(self) -> int:

@@ -67,21 +67,18 @@ class Loop:
         start: Start,
         snapshot: Bytes | None,
     ) -> None:
-        """`snapshot` came with `admit`. It waits for the loop, unless it is the first or last."""
+        """`snapshot` came with `admit`. Unless it is of step 0, it waits for the loop to begin."""
         self._take_place(admit.rank, admit.world_size)
         self._saved = [] if snapshot is None else carried_in(snapshot)
-        is_later = snapshot is not None and admit.step > 0
-        # A program with no step left may skip its loop. This is true until it asks for a step.
-        self.shows_last_state = is_later and admit.step == start.limit
-        waits = is_later and not self.shows_last_state
-        self._snapshot, self._past = snapshot if waits else None, admit.past
-        if snapshot is not None and not waits:
+        self.shows_last_state = False  # See `tell_of_restart`.
+        self._snapshot, self._past = snapshot if admit.step else None, admit.past
+        if snapshot is not None and not admit.step:
             state.restore(snapshot)
         state.admitted(0 if self._snapshot is not None else admit.step, admit.past)
         if snapshot is None:
             session.give_initial_state()
         self.self_check = SelfCheck(state)
-        sees_first = not (is_later and state.values) or (waits and self._show_first(session, state))
+        sees_first = self._snapshot is None or not state.values or self._show_first(session, state)
         self.self_check.begin_preamble(sees_first_state=sees_first)
         self._has_arrived = False
         self.in_pass = False
@@ -131,7 +128,23 @@ class Loop:
     @property
     def lacks_last_data(self) -> bool:
         """Whether no step is left, and the loop has yet to restore the program's carried data."""
-        return self.shows_last_state and self._past.carries
+        return not self._has_arrived and 0 < self._step == self._limit and self._past.carries
+
+    def tell_of_restart(self) -> None:
+        """Call when the program asks where it begins. With no step left, it may skip its loop.
+
+        So it gets the last state now. If it goes to its loop after all, the job goes back.
+        """
+        if self._snapshot is not None and self._step == self._limit and not self._session.in_body:
+            self.shows_last_state = bool(self._state.values)
+            self._restore()
+
+    def _restore(self) -> None:
+        snapshot, self._snapshot = self._snapshot, None
+        if snapshot is not None:
+            self._state.restore(snapshot)
+            self._state.admitted(self._step, self._past)
+            self.self_check.look()
 
     def arrive(self) -> None:
         """Brings the state to the loop's first step. Call it when the program asks for that step.
@@ -140,21 +153,13 @@ class Loop:
         """
         if self._has_arrived:
             return
-        self._has_arrived, snapshot, self._snapshot = True, self._snapshot, None
-        saw_last, self.shows_last_state = self.shows_last_state and bool(self._state.values), False
+        if self.shows_last_state:
+            go_back_a_step()  # The next worker has a step left, and so sees the first state.
+        self._has_arrived = True
         try:
             self.self_check.end_preamble()
-            if saw_last and not self.self_check.preamble_matches(self._saved, self.rank):
-                go_back_a_step()  # The next worker has a step left, and so sees the first state.
-            if self.self_check.has_preamble and self._state.values:
-                self._session.needs_record_at = self._limit
-            if snapshot is not None:
-                self._state.restore(snapshot)
-                self._state.admitted(self._step, self._past)
-                self.self_check.look()
+            self._restore()
         except Exception as error:
-            if saw_last:  # As when it has assigned a value that the first state has already.
-                go_back_a_step()
             self.failure = error
             raise
 

@@ -13,7 +13,6 @@ from samestep.core.messages.agents import Findings
 from samestep.state.digest import StateDigests, changed_names, survey
 from samestep.state.outside.carried import Carried
 from samestep.state.outside.preamble import Preamble
-from samestep.state.outside.restoring import share_of
 from samestep.state.state import State
 from samestep.worker.function_digests import reached_by
 from samestep.worker.glance import Glance
@@ -66,16 +65,6 @@ class SelfCheck:
     def begin_preamble(self, *, sees_first_state: bool) -> None:
         """Call at the end of `join`."""
         self._preamble = Preamble(self._values, saw_first_state=sees_first_state)
-
-    @property
-    def has_preamble(self) -> bool:
-        """Whether that has made anything."""
-        return bool(self._preamble.record())
-
-    def preamble_matches(self, saved: Sequence[bytes | None], rank: int) -> bool:
-        """Whether it has made what that of the checkpoint's workers had."""
-        share = share_of(saved, rank)
-        return self._preamble.matches([*share.own, *share.common] if share else [])
 
     def end_preamble(self) -> None:
         """Call when the program first asks for a step, before its state is restored."""

@@ -68,8 +68,6 @@ class Session:
         self.pool = memory.Pool()
         self.snapshots = SnapshotMemory()
         self.donated_step: int | None = None
-        # At this step a new worker must compare its preamble with a checkpoint's record.
-        self.needs_record_at: int | None = None
         self.state: State | None = None
         self.carried_bytes: Callable[[], bytes] = bytes
         self.links: Callable[[], str] | None = None  # It is set when the loop begins.
@@ -254,7 +252,6 @@ class Session:
         self.donated_step = step
         snapshot = self.snapshot(step)
         is_enough = not (step and self.copy_lacks_data())
-        is_enough &= step != self.needs_record_at or not step
         self.queue(Donation(step, block_sizes(snapshot), is_enough), snapshot)
         self.flush()  # Send it now. If the job is finishing, no later message would flush it.
 

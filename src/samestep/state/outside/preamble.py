@@ -1,8 +1,8 @@
 """Checks the *preamble*, which is the program's code between `join` and its loop.
 
-It sees the job's first state, since the restore waits for the loop. But a worker with no step left
-sees the last one, and one that has built another first state may find no checkpoint of step 0. Such
-a worker must show that its preamble came out as the job's did.
+It sees the job's first state, since the restore waits for the loop. But a worker that has built
+another first state may find no checkpoint of step 0. It must then show that its preamble came out
+as the job's did.
 """
 
 import dis
@@ -59,11 +59,6 @@ class Preamble:
             if not self.saw_first_state and sample != self._samples[path]
             if restored.isdisjoint(path[: at + 1] for at in range(len(path)))
         }
-
-    def matches(self, saved: Collection[Change]) -> bool:
-        """Whether it has made just what a checkpoint records. With no record, that is nothing."""
-        theirs = {x.path[1:]: x.node for x in saved if is_record(x)}
-        return all(self._samples.get(x) == theirs.get(x) for x in self._made | theirs.keys())
 
     def digests(self) -> dict[str, int]:
         """By variable, for a proof."""
