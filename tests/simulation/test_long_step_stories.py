@@ -220,3 +220,15 @@ def test_a_short_notice_late_in_a_step_costs_no_retry():
     give_notice(job, job.take(1)[0], 30)
     job.until(lambda: len(job.history.view.machines) == 4)
     assert job.history.view.start == 5
+
+
+@pytest.mark.parametrize("write_s", [25, 10_000])
+def test_a_slow_store_costs_no_retry_while_a_vote_waits_for_it(write_s):
+    job = Pool(3, 3, every_s=1e9, memory=5 * GRADIENT)
+    job.compute_s = 0.1
+    job.reach(1)
+    for agent in job.agents():
+        agent.disk.put = partial(agent.after, write_s, agent.disk.put)
+    job.ledger.leaders()[0].leader.term.checkpoint_schedule.hasten()
+    job.reach(3)
+    assert not job.faults

@@ -74,6 +74,8 @@ class PieceSaving:
         context, pieces = self._context, self._context.pieces
         if self._is_over:
             return
+        if self._writing and not self._fetching and self.holds_vote:
+            context.note_progress()  # That wait has a limit of its own, and no retry would end it.
         if self._own and pieces.held.keys() >= self._own and not self._is_writing_own:
             order = sorted(self._own)
             sizes = list(accumulate(len(pieces.held[piece].data) for piece in order))
