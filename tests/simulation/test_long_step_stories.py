@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from samestep.core.entries import Footprint, Policy, StateSource
 from samestep.core.messages.shards import Declared
+from samestep.protocol.member.shards.pieces import Pieces
 
 from .churn import ChurnAgent
 from .departures import give_notice
@@ -232,3 +233,17 @@ def test_a_slow_store_costs_no_retry_while_a_vote_waits_for_it(write_s):
     job.ledger.leaders()[0].leader.term.checkpoint_schedule.hasten()
     job.reach(3)
     assert not job.faults
+
+
+def test_a_piece_that_comes_during_a_roll_call_takes_no_unplanned_room():
+    def begin_view(pieces, *given):
+        for agent in job.agents():
+            pieces.held.update(agent.member.context.pieces.held)
+        begin(pieces, *given)
+
+    job, begin = Pool(8, 8), Pieces.begin_view
+    job.compute_s = 1
+    job.reach(1)
+    job.take(1)[0].die()
+    with patch.object(Pieces, "begin_view", begin_view):
+        job.reach(2)  # Each vote is checked against the plan.

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from samestep.core.blocks import Block
-from samestep.core.entries import Footprint, Placement, View
+from samestep.core.entries import Footprint, Machine, Placement, View
 from samestep.core.errors import Exit
 from samestep.core.messages.shards import Declared, PieceDone
 from samestep.core.reduce.combine import Bytes
@@ -89,6 +89,15 @@ class Pieces:
             self.held, self._writers = {}, {}
         self._seat = view, place
         self._place()
+        if place is not None:
+            self._drop_unplanned(view, contributors(view, view.behind)[place])
+
+    def _drop_unplanned(self, view: View, me: Machine) -> None:
+        """A piece that came after the roll call's answer may have no room in the new view."""
+        if view.shards is not None:
+            known = {piece for x in view.shards.stock if x.machine == me for piece in x.pieces}
+            for piece in self.held.keys() - self.owners.keys() - known:
+                del self.held[piece]
 
     def move_to(self, step: int) -> None:
         if step != self.step:
