@@ -1,4 +1,4 @@
-"""Times a join, a notice to one and a notice to all, in a small model of the large target.
+"""Times a join and a notice to all, in a small model of the large target.
 
 Six machines grow to eight, on capped links and short of memory. A step outlasts the deadline. It
 needs root. Run it from `benchmarks/`, with that folder in PYTHONPATH, and give it a free port.
@@ -9,6 +9,7 @@ import re
 import sys
 import time
 from contextlib import ExitStack
+from itertools import pairwise
 
 import launch
 import psutil
@@ -59,14 +60,4 @@ with launch.scratch() as folder, open(folder / "log", "w") as log, ExitStack() a
     for number in range(8):
         machine(number, "again")
     rows = wait_for(done + 1)
-    print(
-        *re.findall(r"view \d+ from.*|.*(?:Error|not saved).*", (folder / "log").read_text()),
-        sep="\n",
-    )
-    print(
-        *(
-            f"{b[0]}: {float(b[1]) - float(a[1]):.1f} s"
-            for a, b in zip(rows, rows[1:], strict=False)
-        ),
-        sep=", ",
-    )
+    print(*(f"{b[0]}: {float(b[1]) - float(a[1]):.1f} s" for a, b in pairwise(rows)), sep=", ")

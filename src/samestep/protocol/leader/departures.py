@@ -166,8 +166,8 @@ def _is_source(term: Term, heartbeat: Heartbeat, step: int) -> bool:
         return False
     if machine in view.donors:
         return True
-    held = heartbeat.pieces if view.shards and heartbeat.step == view.start else ()
-    return bool(held) and not _have_arrived(term, view, held)
+    given = heartbeat.pieces if view.shards and heartbeat.step == view.start else ()
+    return bool(given) and not _have_arrived(term, view, given)
 
 
 def _have_arrived(term: Term, view: View, pieces: tuple[int, ...]) -> bool:
