@@ -91,7 +91,7 @@ def close_step(
         term.sharing = Sharing.DIFFERS
         return EndOfView(f"without rank {view.survivor}, {mismatch}")
     if mismatch:
-        raise proofs.refuted(history, step, mismatch, term.member_heartbeats)
+        raise proofs.refuted(history, step, mismatch, term.member_heartbeats, in_results=True)
     if step < history.cursor:
         return REPLAYED
     if term.delivery.taken:

@@ -20,6 +20,7 @@ differ from the others'. It finds mistakes, and proves nothing. A pool that has 
 in has had that test.
 """
 
+import re
 from collections.abc import Iterable, Mapping, Sequence
 from enum import Enum, auto
 from itertools import pairwise, takewhile
@@ -170,9 +171,29 @@ def _is_self_test(view: View) -> bool:
 
 # What the user is told when a proof fails.
 
+_STATES_DIFFER = re.compile(
+    r"(before )?step \d+: (the (state's key|weights) .* differs? between|two machines' copies)"
+)
+
 
 def explained(exit_order: ExitOrder, history: History) -> str:
-    """A halt's reason, with a note on the last restart if that may have exposed the cause."""
+    """A halt's reason, with what only the history can add. Any machine may have found the cause."""
+    reason = _with_last_restart(exit_order, history)
+    if exit_order.code is Exit.NOT_REPRODUCIBLE and _STATES_DIFFER.match(reason):
+        agreed = max(history.origin, min(history.checks.step, history.matching.upto))
+        reason += (
+            " Faulty hardware can also cause this: then resume on sound machines. If that exits 4 "
+            f"too, go on from the last state that all ranks shared, with {_fork(agreed)}."
+        )
+    return reason
+
+
+def _fork(step: int) -> str:
+    return f"`samestep fork RUN --at {step} --dir NEW`"
+
+
+def _with_last_restart(exit_order: ExitOrder, history: History) -> str:
+    """Notes the last restart, if that may have exposed the cause."""
     ranks_differ = exit_order.code in (Exit.MISMATCH, Exit.NOT_REPRODUCIBLE)
     views = reversed(history.recent_views)
     suspects = [
@@ -198,7 +219,14 @@ def explained(exit_order: ExitOrder, history: History) -> str:
     ) + exit_order.reason.removeprefix(words)
 
 
-def refuted(history: History, step: int, what: str, heartbeats: Sequence[Heartbeat]) -> MustHalt:
+def refuted(
+    history: History,
+    step: int,
+    what: str,
+    heartbeats: Sequence[Heartbeat],
+    *,
+    in_results: bool = False,
+) -> MustHalt:
     """The halt for a step that did not come out as recorded, with its likely cause."""
     then = history.first_start.environment if history.first_start else {}
     causes = {
@@ -221,6 +249,10 @@ def refuted(history: History, step: int, what: str, heartbeats: Sequence[Heartbe
             "have changed `state` as the others do not. To go on from before that, use "
             f"`samestep fork --at {owed.start}`."
         )
+    elif not causes:
+        remedy += " Faulty hardware, then or now, can also cause this."
+        if in_results and step < history.cursor:
+            remedy += f" If it has spoilt the committed step, compute that anew with {_fork(step)}."
     if would_lack_modes(history, step):
         remedy += (
             " Releases up to 0.2 did not save the modes of layers. If the loop changes one, "
