@@ -91,7 +91,8 @@ INLINE uint8_t *put_plane(uint8_t *restrict out, const uint8_t *restrict plane) 
         for (int row = 0; row < ROWS; row++) bits |= plane[row * COLUMNS + i] ? 1 << row : 0;
         nonzero[i] = bits;
     }
-    bool sparse = *out++ = count_marked(nonzero) <= PLANE / 2;
+    bool sparse = count_marked(nonzero) <= PLANE / 2;
+    *out++ = sparse;
     if (!sparse) return (uint8_t *)memcpy(out, plane, PLANE) + PLANE;
     out = (uint8_t *)memcpy(out, nonzero, COLUMNS) + COLUMNS;
     EACH_MARKED(nonzero, *out++ = plane[at]);
