@@ -146,17 +146,27 @@ def shell(tmp_path):
 
 
 @pytest.fixture(scope="session")
-def cached(tmp_path_factory, pytestconfig):
+def common_folder(tmp_path_factory, pytestconfig):
+    """The same for all workers of one pytest run."""
+    folder = tmp_path_factory.getbasetemp()
+    return folder.parent if hasattr(pytestconfig, "workerinput") else folder
+
+
+@pytest.fixture(scope="session", autouse=True)
+def _no_notes_in_the_real_home(common_folder):
+    os.environ["XDG_STATE_HOME"] = str(common_folder / "state")
+
+
+@pytest.fixture(scope="session")
+def cached(common_folder):
     """Like `functools.cache`, for all workers of one pytest run. Runs without faults use it.
 
     The key is the function's name and its arguments' `repr`, so nothing else may decide its result.
     """
-    folder = tmp_path_factory.getbasetemp()
-    folder = folder.parent if hasattr(pytestconfig, "workerinput") else folder
 
     def call(function, *arguments, **keywords):
         key = function.__module__, function.__qualname__, arguments, sorted(keywords.items())
-        path = folder / f"cached-{hashlib.sha256(repr(key).encode()).hexdigest()}"
+        path = common_folder / f"cached-{hashlib.sha256(repr(key).encode()).hexdigest()}"
         with path.with_suffix(".lock").open("w") as lock:
             fcntl.lockf(lock, fcntl.LOCK_EX)
             if not path.exists():

@@ -116,8 +116,8 @@ def compare(old, new, name, program):
     if name == "finetune":  # Its checkpoints take a gigabyte each.
         return digests
     new("show", "--dir", f"{name}-old", "--step", 1)
-    new("replay", "--dir", f"{name}-old", "--step", steps - 1)
-    new("fork", f"{name}-old", "--at", steps // 2, "--dir", f"{name}-fork")
+    new("replay", "--trust", "--dir", f"{name}-old", "--step", steps - 1)
+    new("fork", "--trust", f"{name}-old", "--at", steps // 2, "--dir", f"{name}-fork")
     digests["forked"] = new.digest(f"{name}-fork", *OTHER_SHAPE, *program)
 
     half, shared = ("--until", steps // 2), ("--checkpoint-dir", f"{name}-shared")

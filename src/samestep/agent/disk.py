@@ -30,10 +30,11 @@ from samestep.state.checkpoint_file import cut, is_saved_as
 from samestep.storage.checkpoint_writer import ShareWriter
 from samestep.storage.checkpoints import FOLDER, Checkpoints
 from samestep.storage.claims import FolderClaim, claim_shared
+from samestep.storage.own_jobs import note_as_own
 from samestep.storage.programs import Programs, edition_of
 from samestep.system.atomic import write_durably
 from samestep.system.effort import bytes_moved
-from samestep.system.event_loop import SerialThread
+from samestep.system.event_loop import SerialThread, on_a_thread
 from samestep.system.lock import is_locked
 from samestep.system.paths import Location
 from samestep.transport.memory import Bytes
@@ -151,6 +152,7 @@ class BackgroundDisk:
 
         if (edition := edition_of(start)) not in self._programs:
             self._programs.add(edition)
+            on_a_thread(lambda: note_as_own(self.job, start, files))
             self._do(work, lambda _: None)
 
     def share(self) -> None:

@@ -6,7 +6,7 @@ from typing import Annotated
 
 from typer import Argument, Option
 
-from samestep.cli.options import Script, Workers
+from samestep.cli.options import Script, Trust, Workers
 from samestep.core.errors import UsageError
 from samestep.postmortem.fork import create_fork
 from samestep.postmortem.ledger_reader import LedgerReader, spell_runs
@@ -22,12 +22,15 @@ def fork(
     ] = None,
     script: Script = None,
     workers: Workers = None,
+    trust: Trust = False,
 ) -> None:
     """Begin a new job from a step of another, to skip some steps or to change the program."""
     files = RunFiles(parent)
     ledger = LedgerReader.decode(files.payloads())
     skips = tuple(_steps(text, at) for text in skip or ())
-    create_fork(files, ledger, folder, at=at, skips=skips, script=script, workers=workers)
+    create_fork(
+        files, ledger, folder, at=at, skips=skips, script=script, workers=workers, trust=trust
+    )
     skipping = f", to skip steps {spell_runs(skips)}" if skips else ""
     print(f"forked at step {at}{skipping}. Continue with: samestep run --dir {folder} SCRIPT")
 

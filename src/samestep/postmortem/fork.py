@@ -51,11 +51,12 @@ def create_fork(
     skips: tuple[tuple[int, int], ...],
     script: list[str] | None,
     workers: int | None,
+    trust: bool,
 ) -> None:
     """Writes to `folder` a stopped job that has the steps before `at` of the job in `files`.
 
     `skips` are half-open ranges of steps to leave out. If the parent has no checkpoint of step
-    `at`, one is rebuilt by running steps again, for which `script` and `workers` are used.
+    `at`, one is rebuilt by running steps again, with the last three arguments.
     """
     if at > ledger.history.cursor:
         raise UsageError(f"--at is at most {ledger.history.cursor}, the number of committed steps")
@@ -84,7 +85,7 @@ def create_fork(
                 raise UsageError(
                     f"{files.given} has lost its first checkpoint: fork its parent instead"
                 )
-            with rerun_to(at, files, ledger, script, workers) as rebuilt:
+            with rerun_to(at, files, ledger, script, workers, trust=trust) as rebuilt:
                 if not (rebuilt.checked or rebuilt.same_program):
                     raise UsageError(
                         f"the ledger has no state from step {at} on, so nothing can show that a "
@@ -96,7 +97,7 @@ def create_fork(
         elif _doubts_modes(ledger, checkpoint, folder) and _is_of_old_release(ledger, at):
             # Its ledger does not say which pass changed a mode. A rerun of the last one does.
             try:
-                with rerun_to(at, files, ledger, script, workers) as rebuilt:
+                with rerun_to(at, files, ledger, script, workers, trust=trust) as rebuilt:
                     source, old = rebuilt.files, checkpoint
                     if rebuilt.checked or rebuilt.same_program:
                         new = _copy_checkpoint(source, source.history(), at, folder, job)

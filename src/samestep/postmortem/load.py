@@ -76,8 +76,7 @@ def read_snapshot(
     if keys is None:
         return store.load(*file, new_bytes)
     reader = store.open(*file)
-    reader.read(snapshot := new_bytes(reader.size), [range(8)])
-    reader.read(snapshot, [range(8 + int.from_bytes(snapshot[:8].tobytes(), "little"))])
+    snapshot = reader.header_only()
     base, bounds = snapshot.ctypes.data, map(byte_bounds, arrays_under(snapshot, keys).values())
     reader.read(snapshot, [range(low - base, high - base) for low, high in bounds])
     return snapshot

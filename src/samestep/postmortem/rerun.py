@@ -41,6 +41,7 @@ from samestep.launcher.options import AgentOptions
 from samestep.launcher.supervisor import RunResult
 from samestep.postmortem.editions import given_to_workers, kept_program, takeover_step
 from samestep.postmortem.ledger_reader import LedgerReader
+from samestep.postmortem.trust import require_own_carried_data, require_own_program
 from samestep.protocol.data_plan import plan_of
 from samestep.protocol.history import edited_inputs
 from samestep.protocol.leader.recovery import latest_restore
@@ -104,6 +105,7 @@ def rerun_to(
     script: list[str] | None,
     workers: int | None,
     *,
+    trust: bool,
     first: int | None = None,
 ) -> Iterator[Rerun]:
     """Reruns step `stop - 1`, and all that leads to it. Yields a job with a checkpoint of `stop`.
@@ -112,13 +114,15 @@ def rerun_to(
     serve as a check. If the job's own program cannot repeat one of those, it does without them.
     It starts from the newest checkpoint that allows this, or the newest up to step `first`.
     With no `script`, each step is run by the program that the job had then.
+    Without `trust`, a job that this user has not run may not choose any code.
     """
     since = None if script else takeover_step(files, ledger, stop - 1)
     with ExitStack() as stack:
         earlier = None
         if since is not None:
-            earlier = stack.enter_context(rerun_to(since, files, ledger, None, workers)).files
-        run = partial(_run, files, ledger, script, workers, first, earlier)
+            leg = rerun_to(since, files, ledger, None, workers, trust=trust)
+            earlier = stack.enter_context(leg).files
+        run = partial(_run, files, ledger, script, workers, first, earlier, trust=trust)
         yield stack.enter_context(_checked_rerun(run, ledger, stop))
 
 
@@ -167,6 +171,8 @@ def _run(
     scratch: Path,
     stop: int,
     end: int,
+    *,
+    trust: bool,
 ) -> RunResult:
     """Runs a job in `scratch` that saves the state of `stop`, and goes on as far as `end`.
 
@@ -185,6 +191,8 @@ def _run(
             f"the job ran {command[0]} in {directory}, where it no longer is: "
             f"name the script and its arguments at the end of this command{link}"
         )
+    if not (script or trust):
+        require_own_program(ledger.history.job, start, program or ())
     # The commit and a checkpoint of `end` both tell whether the updates came out right.
     added = _state_in_commit(ledger, start, end)
     added += (each for at, each in ledger.history.checkpoints.items() if at <= end)
@@ -215,6 +223,8 @@ def _run(
         )
         latest = latest_restore(RunFiles(scratch).history(), options.policy(1), ())
         first = _link_checkpoints(store, scratch, below=stop, latest=latest)
+        if not trust:
+            require_own_carried_data(ledger.history.job, start, Checkpoints([scratch]))
         print(f"samestep: {_work(ledger, range(first, end), options.workers)}", file=sys.stderr)
         return run_job(options, scratch, machines=1, spares=0, coordinators=1)
 

@@ -62,6 +62,8 @@ def _restore(
         starts.append((period, options.workers - 1 or 2))
     for first, workers in starts:
         yield f"repeating steps {first} to {stop - 1} in new processes, with --workers {workers}"
-        with rerun_to(stop, files, ledger, options.command, workers, first=first) as rerun:
+        with rerun_to(
+            stop, files, ledger, options.command, workers, trust=True, first=first
+        ) as rerun:
             if not rerun.checked:
                 raise UsageError("the program ended outside its loop, so it saved no last state")

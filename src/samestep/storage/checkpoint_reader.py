@@ -147,6 +147,12 @@ class CheckpointReader:
         ]
         in_threads(lambda each: self.read_block(*each), wanted, self._folders[0].threads)
 
+    def header_only(self) -> Bytes:
+        """The whole file, in which the bytes past the header may be unset, and take no memory."""
+        self.read(file := new_bytes(self.size), [range(8)])
+        self.read(file, [range(8 + int.from_bytes(file[:8].tobytes(), "little"))])
+        return file
+
     def stream(self) -> Iterator[Bytes]:
         """The whole file, a block at a time."""
         return (self._fetched(*each) for each in _placed(self.listing.whole))
