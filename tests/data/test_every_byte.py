@@ -116,7 +116,7 @@ def appended_tar():
     return tar(5, 2) + bytes(tarfile.RECORDSIZE)
 
 
-@pytest.mark.xfail(strict=True, raises=DataError, reason="its zeros may be a tail that was lost")
+@pytest.mark.xfail(strict=True, raises=DataError, reason="sound-tar-called-damaged")
 def test_shards_that_tar_has_joined_are_indexed(put, indexed):
     put({"a.tar": appended_tar()})
     assert indexed().records == 5
