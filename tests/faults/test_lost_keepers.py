@@ -97,3 +97,17 @@ def test_a_resume_waits_for_the_late_machine_that_it_needs(make):
     job.options["min_machines"] = 2
     job.start("agent-0", "agent-1").waits_for(LOSS)
     goes_on(job.start(), 3)
+
+
+def test_a_pool_waits_on_beside_a_machine_that_is_too_small(make):
+    pool = with_program(make(Pool, pool="1-2", coordinators=1))
+    pool.add()
+    pool.has(1)
+    large = pool.add(workers=2)
+    pool.logs(NAMED)
+    pool.add(workers=1)
+    pool.has(2, spares=1)
+    pool.kill_hosts(large)
+    pool.waits_for(LOSS)
+    pool.add(workers=2)
+    goes_on(pool, 2)

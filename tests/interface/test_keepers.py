@@ -104,6 +104,7 @@ def test_a_rank_keeps_more_than_can_be_named(shell):
         ("", (), 8),
         ("seen = n * job.rank", (), 8),
         ("took, last = time.time() - last, time.time()", (), 8),
+        ("seen += time.time() - last", (), 8),
         ("seen += n", ("--recover", "lossy"), 8),
         ("seen += n", (), 0),
     ],
@@ -140,3 +141,26 @@ def test_ranks_that_have_only_a_copy_may_go(shell, who):
     for until, workers in (3, 1), (6, 3), (9, 3):
         run(shell, "--until", until, workers=workers, code=75)
     assert f"[rank 0] {WHOLE}" in run(shell, workers=2).out
+
+
+def test_timings_do_not_hold_up_a_shrink(shell):
+    loop = """
+        now = time.perf_counter()
+        mean = 0.9 * mean + 0.1 * (now - last)
+        times.append(now - last)
+        last = now
+    """
+    write(shell, before="mean, times, last = 0.0, [], time.perf_counter()", loop=loop)
+    run(shell, "--until", 6, workers=3, code=75)
+    assert result(run(shell, workers=2)) == 12
+
+
+def test_nor_do_the_settings_of_a_librarys_object(shell):
+    pytest.importorskip("tokenizers")
+    before = """
+        from tokenizers import Tokenizer, models
+        tokenizer = Tokenizer(models.WordLevel({"a": 0}, "a"))
+    """
+    write(shell, before=before, loop="tokenizer.enable_truncation(2 + job.rank)")
+    assert "carries `tokenizer`" in run(shell, "--until", 6, workers=3, code=75).err
+    assert result(run(shell, workers=2)) == 12

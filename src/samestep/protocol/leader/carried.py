@@ -106,8 +106,11 @@ def _lost_by_shrinking(history: History, policy: Policy, machines: Sequence[Mach
 
 
 def shortfall(history: History, policy: Policy, machines: Sequence[Machine], wanted: int) -> str:
-    """Why the job must wait for more of the machines that it wants, or an empty string."""
-    loss = _lost_by_shrinking(history, policy, machines) if len(machines) < wanted else ""
+    """Why the job must wait for other machines, or an empty string."""
+    old = history.view.job_machines if history.view else ()
+    is_resume = {each.id for each in old}.isdisjoint(each.id for each in machines)
+    is_asked = len(machines) >= wanted and (wanted < len(old) or is_resume)
+    loss = "" if is_asked else _lost_by_shrinking(history, policy, machines)
     return loss and f"{loss} (--recover lossy accepts that)"
 
 

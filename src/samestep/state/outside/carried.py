@@ -10,6 +10,7 @@ that later, and `restoring.py` makes the same changes in a process that has just
 import sys
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
+from functools import cached_property
 from typing import Any
 
 import msgspec
@@ -23,6 +24,7 @@ from samestep.state.outside.changes import Change, Reads, Search
 from samestep.state.outside.encoding import Encoder
 from samestep.state.outside.frames import names_read
 from samestep.state.outside.interpreter import CannotSave
+from samestep.state.outside.kinds import is_a
 from samestep.state.outside.links import Links, as_text
 from samestep.state.outside.parts import running
 from samestep.state.outside.parts.base import Elements
@@ -33,6 +35,7 @@ from samestep.state.outside.restoring import VERSION, Load, Restore, share_of
 from samestep.state.outside.roots import Root, find_roots, stack_of
 from samestep.state.outside.samples import Sampler
 from samestep.state.outside.saved import Saved
+from samestep.state.outside.timings import Timings
 
 _LARGE_BYTES = 256 << 20
 
@@ -169,7 +172,11 @@ class Carried:
         for change in (x for x in search.changes if not (x.is_quiet or x.name in unsaved)):
             if not change.is_bodys or change.name.rpartition(".")[2] in self._wanted:
                 item = search.items.get(change.label, change.node)
-                parts[change.name].append((change.label, self._digest(item, sampler)))
+                is_number = is_a(item, int | float) and change.name.endswith(change.key)
+                if not self._timings.has(change.name, is_number=is_number):
+                    # A library's object keeps the settings of its last call, and those may differ.
+                    digest = 0 if is_held(change.path) else self._digest(item, sampler)
+                    parts[change.name].append((change.label, digest))
         digests = {name: digest_of(sorted(each)) for name, each in sorted(parts.items())}
         firsts = ((name, first) for name, first in self._borrowed.items() if name in digests)
         self._borrowed = {x: digests[x] for x, first in firsts if first in (None, digests[x])}
@@ -177,6 +184,10 @@ class Carried:
         rest = [digest for _, digest in found[MOST_NAMED:]]
         more = {REST: digest_of(rest) if any(rest) else None} if rest else {}
         return dict(found[:MOST_NAMED]) | more
+
+    @cached_property
+    def _timings(self) -> Timings:
+        return Timings.of_program()
 
     def _digest(self, item: Any, sampler: Sampler) -> int:
         """Of all that a checkpoint would hold of it, so it is the same in any process."""

@@ -15,18 +15,18 @@ from samestep.state.outside.roots import Relative
 from samestep.system.own_code import is_own
 
 _FUNCTIONS = ast.FunctionDef, ast.AsyncFunctionDef
-_Place = tuple[ast.AST | None, str]  # A variable with its scope, or an attribute or key with none.
+Place = tuple[ast.AST | None, str]  # A variable with its scope, or an attribute or key with none.
 
 
 def _running() -> list[CodeType]:
     return [frame.f_code for frame in running_frames() if is_own(frame.f_code)]
 
 
-def _follow(codes: list[CodeType]) -> set[_Place]:
+def _follow(codes: list[CodeType]) -> set[Place]:
     """The places in their files that get the first step."""
-    files = {code.co_filename: _scopes(_source(code)) for code in codes}
+    files = {code.co_filename: scopes_in(_source(code)) for code in codes}
     scopes = [(scope, each[0]) for each in files.values() for scope in each.values()]
-    firsts: set[_Place] = {(None, "first_step")}
+    firsts: set[Place] = {(None, "first_step")}
     copies = [pair for scope, module in scopes for pair in _copies(scope, module, scopes)]
     while more := {target for target, source in copies if source in firsts} - firsts:
         firsts |= more
@@ -41,23 +41,23 @@ def relative_counts() -> Relative:
     firsts = _follow(codes)
     found = {}
     for code in codes:
-        own = _scopes(_source(code))
+        own = scopes_in(_source(code))
         scope = own.get(0 if code.co_name == "<module>" else code.co_firstlineno)
         found[code] = frozenset(
             one.id
             for node in (ast.walk(scope) if scope else ())
             if scope and type(node) is ast.BinOp and type(node.op) is ast.Add
             for one, other in ((node.left, node.right), (node.right, node.left))
-            if type(one) is ast.Name and _place(other, scope, own[0]) in firsts
+            if type(one) is ast.Name and place_of(other, scope, own[0]) in firsts
         )
     return found
 
 
 def _copies(
     scope: ast.AST, module: ast.AST, scopes: list[tuple[ast.AST, ast.AST]]
-) -> Iterator[tuple[_Place, _Place]]:
+) -> Iterator[tuple[Place, Place]]:
     """Each place that the scope gives a value, with the place from which that comes."""
-    for node in _nodes(scope):
+    for node in nodes_of(scope):
         pairs: list[tuple[ast.AST, ast.AST]] = []
         match node:
             case ast.Assign([ast.Tuple(targets)], ast.Tuple(values)):
@@ -72,13 +72,13 @@ def _copies(
                         names = [x.arg for x in called.args.args if x.arg not in ("self", "cls")]
                         given = [*zip(names, arguments, strict=False)]
                         for key, each in given + [(x.arg or "", x.value) for x in keywords]:
-                            yield (called, key), _place(each, scope, module)
+                            yield (called, key), place_of(each, scope, module)
         for one, other in pairs:
-            if (place := _place(one, scope, module))[1]:
-                yield place, _place(other, scope, module)
+            if (place := place_of(one, scope, module))[1]:
+                yield place, place_of(other, scope, module)
 
 
-def _place(node: ast.AST, scope: ast.AST, module: ast.AST) -> _Place:
+def place_of(node: ast.AST, scope: ast.AST, module: ast.AST) -> Place:
     match node:
         case ast.Name(name):
             return scope if name in _variables(scope) else module, name
@@ -95,18 +95,18 @@ def _called_as(function: ast.FunctionDef | ast.AsyncFunctionDef, module: ast.AST
 
 @cache
 def _variables(scope: ast.AST) -> set[str]:
-    nodes = list(_nodes(scope))
+    nodes = list(nodes_of(scope))
     stored = {x.id for x in nodes if type(x) is ast.Name and type(x.ctx) is ast.Store}
     shared = {name for x in nodes if type(x) is ast.Global for name in x.names}
     return (stored | {x.arg for x in nodes if type(x) is ast.arg}) - shared
 
 
-def _nodes(scope: ast.AST) -> Iterator[ast.AST]:
+def nodes_of(scope: ast.AST) -> Iterator[ast.AST]:
     """Without those of the functions that it defines."""
     for node in ast.iter_child_nodes(scope):
         if not isinstance(node, _FUNCTIONS):
             yield node
-            yield from _nodes(node)
+            yield from nodes_of(node)
 
 
 def _source(code: CodeType) -> str:
@@ -114,7 +114,7 @@ def _source(code: CodeType) -> str:
 
 
 @cache
-def _scopes(source: str) -> dict[int, ast.AST]:
+def scopes_in(source: str) -> dict[int, ast.AST]:
     """A file's functions, by their first lines. The module itself is at 0."""
     try:
         tree = ast.parse(source)

@@ -1,0 +1,150 @@
+"""Finds, from the source, the data that a program computes from readings of a clock.
+
+No replay gives such data back, so it needs no keeper. A variable or an attribute counts only if
+all that the source puts there is arithmetic on readings. See journal/keepers.md.
+"""
+
+import ast
+import builtins
+import linecache
+import re
+import sys
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator
+from functools import partial
+
+from samestep.state.outside.kinds import attributes_of
+from samestep.state.outside.relative import Place, nodes_of, place_of, scopes_in
+from samestep.system.own_code import is_own_file
+
+_CLOCK = re.compile(r"((process_)?time|monotonic|perf_counter)(_ns)?|default_timer|now")
+_ARITHMETIC = {"abs", "float", "int", "max", "mean", "median", "min", "round", "sum"}
+_FILLING = {"add", "append", "update"}
+_EMPTYING = {"clear", "pop", "popleft", "reset"}
+_UNKNOWN = ast.Name("")
+_Locate = Callable[[ast.AST], Place]
+
+
+class Timings:
+    def __init__(self, sources: Iterable[str]) -> None:
+        writes: dict[Place, list[tuple[ast.expr, _Locate]]] = defaultdict(list)
+        self._shared: set[str] = set()  # Other code may put more into what these names hold.
+        for scopes in map(scopes_in, sources):
+            for scope in scopes.values():
+                locate = partial(place_of, scope=scope, module=scopes[0])
+                for target, value in _writes(scope):
+                    writes[locate(_container(target))].append((value, locate))
+                self._shared.update(locate(_container(each))[1] for each in _shared(scope))
+        timed: set[Place] = set()
+        while more := {
+            place
+            for place in writes.keys() - timed
+            if any(_is_timed(*each, timed) for each in writes[place])
+            and all(_is_timed(*each, timed | {place}) for each in writes[place])
+        }:
+            timed |= more
+        # A name that the search gives does not say which function's variable it is.
+        self._names = {(scope is None, name) for scope, name in timed}
+        self._names -= {
+            (scope is None, name)
+            for scope, name in writes.keys() - timed
+            if any(type(value) is not _Parameter for value, _ in writes[scope, name])
+        }
+
+    @classmethod
+    def of_program(cls) -> "Timings":
+        modules = map(attributes_of, list(sys.modules.values()))
+        files = {x: each for each in modules if type(x := each.get("__file__")) is str}
+        own = (x for x in files if x.endswith(".py") and is_own_file(x))
+        return cls("".join(linecache.getlines(x, files[x])) for x in own)
+
+    def has(self, name: str, *, is_number: bool) -> bool:
+        """`is_number` means that the last variable or attribute of the name holds one."""
+        words = re.sub(r"\[.*?\]", "", name).split(".")
+        return any(
+            (at > 0, word) in self._names
+            and (word not in self._shared or (is_number and at == len(words) - 1))
+            for at, word in enumerate(words)
+        )
+
+
+class _Parameter(ast.expr):
+    """Stands for whatever a caller gives."""
+
+
+def _writes(scope: ast.AST) -> Iterator[tuple[ast.expr, ast.expr]]:
+    """Each target with what is put there, but for constants and objects that are only set up."""
+    nodes, given = list(nodes_of(scope)), dict[ast.AST, ast.expr]()
+    looped = {x for each in nodes if isinstance(each, ast.For | ast.While) for x in ast.walk(each)}
+    for node in nodes:  # A statement comes before its targets.
+        pairs: list[tuple[ast.expr, ast.expr]] = []
+        match node:
+            case ast.Assign([ast.Tuple(targets)], ast.Tuple(values)):
+                given.update(zip(targets, values, strict=False))
+            case ast.Assign(targets, value):
+                given.update(dict.fromkeys(targets, value))
+            case (
+                ast.AugAssign(value=ast.expr() as value) | ast.AnnAssign(value=ast.expr() as value)
+            ):
+                given[node.target] = ast.UnaryOp(ast.UAdd(), value)
+            case ast.arg(name):
+                yield ast.Name(name), _Parameter()
+            case ast.Expr(ast.Call(ast.Attribute(owner, verb), values, keywords)):
+                values = [*values, *(each.value for each in keywords)] if verb in _FILLING else []
+                pairs += ((owner, x) for x in values or [_UNKNOWN] if verb not in _EMPTYING)
+            case ast.Name() | ast.Attribute() | ast.Subscript() if type(node.ctx) is ast.Store:
+                value = given.get(node, _UNKNOWN)
+                if node in looped or not _is_new_object(value):
+                    pairs.append((node, value))
+        yield from (pair for pair in pairs if not _adds_nothing(*pair))
+
+
+def _adds_nothing(target: ast.expr, value: ast.expr) -> bool:
+    """A constant under a key of its own may be a count or a flag, unless it is zero."""
+    if type(target) is ast.Subscript:
+        return type(value) is ast.Constant and value.value == 0
+    return not any(type(each) is ast.Name for each in ast.walk(value))
+
+
+def _shared(scope: ast.AST) -> Iterator[ast.expr]:
+    """What gets another name, or an attribute, or goes to a function that may fill it."""
+    for node in nodes_of(scope):
+        match node:
+            case ast.Call(function, values, keywords):
+                if (name := _last_word(function)) not in _ARITHMETIC and name not in vars(builtins):
+                    yield from (*values, *(each.value for each in keywords))
+                    if type(function) is ast.Attribute and values and name not in _FILLING:
+                        yield from [function.value] * (name not in _EMPTYING)
+            case ast.Assign(_, value) | ast.Attribute(value, _, ast.Store()):
+                yield value
+
+
+def _is_timed(node: ast.expr, locate: _Locate, timed: set[Place]) -> bool:
+    inner: list[ast.expr] = []
+    match node:
+        case ast.Name() | ast.Attribute():
+            return locate(node) in timed
+        case (
+            ast.Call(ast.Attribute(one, "total_seconds")) | ast.UnaryOp(_, one) | ast.Subscript(one)
+        ):
+            inner = [one]
+        case ast.BinOp(one, _, other) | ast.IfExp(_, one, other):
+            inner = [one, other]
+        case ast.Call(function, []):
+            return bool(_CLOCK.fullmatch(_last_word(function)))
+        case ast.Call(function, values) if _last_word(function) in _ARITHMETIC:
+            inner = values
+    return any(_is_timed(each, locate, timed) for each in inner)
+
+
+def _is_new_object(node: ast.expr) -> bool:
+    name = _last_word(node.func) if type(node) is ast.Call else ""
+    return name[:1].isupper() or name in ("defaultdict", "deque", "dict", "list", "zeros")
+
+
+def _last_word(node: ast.expr) -> str:
+    return str(getattr(node, "attr", getattr(node, "id", "")))
+
+
+def _container(node: ast.expr) -> ast.expr:
+    return _container(node.value) if type(node) is ast.Subscript else node

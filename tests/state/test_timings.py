@@ -1,0 +1,57 @@
+"""Data that is computed from a clock needs no keeper, and nothing else passes for it."""
+
+import pytest
+
+from samestep.state.outside.timings import Timings
+
+
+def has(before, loop, name="x"):
+    source = f"{before}\nt0 = time.time()\nfor step, loss in steps:\n"
+    source += f"    now = time.time(); dt, t0 = now - t0, now; {loop}"
+    compile(source, "", "exec")
+    return Timings([source]).has(name, is_number=before == "x = 0")
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        ("x = 0", "x += time.perf_counter() - t0; log(x)"),
+        ("x = 0", "x = 0.9 * x + 0.1 * dt if x else dt"),
+        ("x = 0", "x *= 0.9; x += tokens / dt; x = 0"),
+        ("x = 0", "x = max(x, (datetime.now() - began).total_seconds())"),
+        ("x = []", "x.append(time.time()); print(np.mean(x), len(x))"),
+        ("x = deque(maxlen=n)\ndef show(x): print(x)", "x.append(dt)"),
+        ("x = defaultdict(float)", "x[name] += dt"),
+        ("x = Meter(name)", "x.update(dt); x.reset()", "x.sum"),
+        ("x = Trainer()", "x.spent += dt", "x.spent"),
+    ],
+)
+def test_arithmetic_on_readings_is_a_timing(case):
+    assert has(*case)
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        ("x = 0", "x += 1"),
+        ("x = 0", "x += loss"),
+        ("x = 0", "x += score(model, dt)"),
+        ("x = []", "x.append((loss, dt))"),
+        ("x = []", "x += [loss, dt]"),
+        ("x = []", "x.append(dt); x = x + [loss]"),
+        ("x = []", "x.append(dict(loss=loss, took=dt))"),
+        ("x = {}", "x['time'].append(dt); x['loss'].append(loss)"),
+        ("x = {}", "x['time'] += dt; x['steps'] += 1"),
+        ("x = {}", "x['time'] += dt; x['warm'] = True"),
+        ("x = {}", "x['time'] += dt; record(x, loss)"),
+        ("x = {}", "x['time'] += dt; x.setdefault('loss', []).append(loss)"),
+        ("x = {}; y = x", "x['time'] += dt; y['loss'] += loss"),
+        ("x = Log()", "x.update(loss, dt)", "x.rows"),
+        ("x = Log()", "x.update(dt); x.best = loss", "x.best"),
+        ("x = Log()", "x.update(dt); x.step()", "x.count"),
+        ("x = Trainer()", "x.spent += dt; x.log(dt)", "x.losses"),
+        ("def other():\n    x = time.time()", "x += loss"),
+    ],
+)
+def test_data_that_holds_anything_else_is_not(case):
+    assert not has(*case)
