@@ -113,6 +113,7 @@ def test_a_program_is_its_plain_twin_and_faults_change_no_bit(shell, name):
     lists = ", ".join(re.findall(r"the program carries (.*) from one pass", done.err))
     assert ", ".join(sorted(lists.replace("`", "").split(", "))) == CARRIED.get(name, "")
     assert "No checkpoint can hold" not in done.err
+    assert ("cannot go on without rank" in done.err) == (name == "collects_rows")
 
     broken.run("--until", 11, env={"DIE_AT": "6"}, code=75)
     assert (broken.folder / "died").exists()

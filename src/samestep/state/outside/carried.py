@@ -30,7 +30,7 @@ from samestep.state.outside.parts import running
 from samestep.state.outside.parts.base import Elements
 from samestep.state.outside.parts.held import find_held, is_held
 from samestep.state.outside.preamble import Preamble, is_record
-from samestep.state.outside.relative import relative_counts
+from samestep.state.outside.relative import prints_in, relative_counts
 from samestep.state.outside.restoring import VERSION, Load, Restore, share_of
 from samestep.state.outside.roots import Root, find_roots, stack_of
 from samestep.state.outside.samples import Sampler
@@ -79,7 +79,7 @@ class Carried:
         self._held = find_held(stack_of(find_roots(self._relative, {})[0]))
         roots, covered = find_roots(self._relative, self._held)
         frames = (x.value for x in roots.values() if type(x.kind) is running.Frame)
-        self._wanted = {name for x in frames for name in names_read(x.f_code, x.f_lasti)}
+        self._waits = [(each.f_code, each.f_lasti) for each in frames]
         self._census.roots = known = {key: Known((key,), root.kind) for key, root in roots.items()}
         reached = self._census.take([(roots[x].value, known[x]) for x in roots], sampler, covered)
         self._links = Links(self._census, reached, [*firsts, *sampler.saved.by_name.values()])
@@ -161,22 +161,31 @@ class Carried:
             self._unsaved_by_last_save = search.unsaved
         unsaved = search.unsaved | self._unsaved_by_last_save
         self.unsaved = tuple(sorted(unsaved)[:MOST_NAMED])
-        marks = {READ} if self._read(search) else set()
-        self.kept = self._kept(search, sampler, unsaved)
+        read = self._read(search)
+        marks = {READ} if read else set()
+        self.kept = self._kept(search, sampler, unsaved, read)
         self.names = tuple(sorted(_names(search.changes) - unsaved | marks)[:MOST_NAMED])
         return search, set(roots)
 
-    def _kept(self, search: Search, sampler: Sampler, unsaved: set[str]) -> dict[str, int | None]:
+    def _kept(
+        self, search: Search, sampler: Sampler, unsaved: set[str], read: set[str]
+    ) -> dict[str, int | None]:
         """What only the step function changes and names, such as a cache, needs no keeper."""
-        parts = defaultdict(list)
+        parts: dict[str, list[tuple[str, int]]] = defaultdict(list)
         for change in (x for x in search.changes if not (x.is_quiet or x.name in unsaved)):
-            if not change.is_bodys or change.name.rpartition(".")[2] in self._wanted:
-                item = search.items.get(change.label, change.node)
-                is_number = is_a(item, int | float) and change.name.endswith(change.key)
-                if not self._timings.has(change.name, is_number=is_number):
-                    # A library's object keeps the settings of its last call, and those may differ.
-                    digest = 0 if is_held(change.path) else self._digest(item, sampler)
-                    parts[change.name].append((change.label, digest))
+            word, item = change.name.rpartition(".")[2], search.items.get(change.label, change.node)
+            if change.is_bodys and word not in self._wanted:
+                continue
+            if self._timings.has(
+                change.name, is_number=is_a(item, int | float) and word == change.key
+            ):
+                continue
+            # A rank may leave with a log of its step function, or a library's last settings.
+            is_log = (change.is_bodys or change.label in read) and word in self._only_printed
+            may_differ = is_log or is_held(change.path)
+            parts[change.name] += (
+                [] if may_differ else [(change.label, self._digest(item, sampler))]
+            )
         digests = {name: digest_of(sorted(each)) for name, each in sorted(parts.items())}
         firsts = ((name, first) for name, first in self._borrowed.items() if name in digests)
         self._borrowed = {x: digests[x] for x, first in firsts if first in (None, digests[x])}
@@ -184,6 +193,15 @@ class Carried:
         rest = [digest for _, digest in found[MOST_NAMED:]]
         more = {REST: digest_of(rest) if any(rest) else None} if rest else {}
         return dict(found[:MOST_NAMED]) | more
+
+    @cached_property
+    def _wanted(self) -> set[str]:
+        """The variables and attributes that the loop or the code after it names."""
+        return {name for code, offset in self._waits for name in names_read(code, offset)}
+
+    @cached_property
+    def _only_printed(self) -> set[str]:
+        return self._wanted.difference(*(names_read(x, at, prints_in(x)) for x, at in self._waits))
 
     @cached_property
     def _timings(self) -> Timings:

@@ -11,6 +11,8 @@ from traceback import walk_stack
 from types import CodeType, FrameType
 from typing import Any, NamedTuple
 
+Span = tuple[tuple[int, int], tuple[int, int]]  # Of source, by line and column.
+
 _DEAD_END = re.compile("RETURN_|RAISE_|RERAISE|JUMP_(FOR|BACK)WARD")
 _UNPACKING = re.compile("UNPACK_|STORE_|EXTENDED_ARG")
 _ITERATOR_BELOW = {"FOR_ITER": 1, "SEND": 2}  # How far below the top of the stack it lies.
@@ -94,15 +96,20 @@ def temporaries(code: CodeType, offset: int, flags: frozenset[str]) -> frozenset
 
 
 @cache
-def names_read(code: CodeType, offset: int) -> frozenset[str]:
+def names_read(code: CodeType, offset: int, but: tuple[Span, ...] = ()) -> frozenset[str]:
     """The variables and attributes that code which waits at `offset` may still load."""
     listing = _listing(code)
     targets = (x.argval for x in listing if x.opcode in dis.hasjrel and x.offset > offset)
     start = min([offset, *targets])
-    ahead = [x for x in listing if x.offset >= start]
+    ahead = [x for x in listing if x.offset >= start and not _lies_in(x, but)]
     attributes = (x.argval for x in ahead if x.opname in ("LOAD_ATTR", "LOAD_METHOD"))
     variables = (name for x in ahead for verb, name in _uses(x) if verb == "LOAD")
     return frozenset([*attributes, *variables])
+
+
+def _lies_in(instruction: dis.Instruction, spans: Iterable[Span]) -> bool:
+    at = instruction.positions or dis.Positions()
+    return any(first <= (at.lineno or 0, at.col_offset or 0) < end for first, end in spans)
 
 
 class OpenLoop(NamedTuple):

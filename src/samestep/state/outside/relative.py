@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from functools import cache
 from types import CodeType
 
-from samestep.state.outside.frames import running_frames
+from samestep.state.outside.frames import Span, running_frames
 from samestep.state.outside.roots import Relative
 from samestep.system.own_code import is_own
 
@@ -51,6 +51,16 @@ def relative_counts() -> Relative:
             if type(one) is ast.Name and place_of(other, scope, own[0]) in firsts
         )
     return found
+
+
+def prints_in(code: CodeType) -> tuple[Span, ...]:
+    """Where its file calls `print`, other than into a file."""
+    return tuple(
+        ((node.lineno, node.col_offset), (node.end_lineno or 0, node.end_col_offset or 0))
+        for node in ast.walk(scopes_in(_source(code))[0])
+        if type(node) is ast.Call and getattr(node.func, "id", "") == "print"
+        if all(each.arg != "file" for each in node.keywords)
+    )
 
 
 def _copies(

@@ -134,7 +134,8 @@ def _is_timed(node: ast.expr, locate: _Locate, timed: set[Place]) -> bool:
             return bool(_CLOCK.fullmatch(_last_word(function)))
         case ast.Call(function, values) if _last_word(function) in _ARITHMETIC:
             inner = values
-    return any(_is_timed(each, locate, timed) for each in inner)
+    has_rows = any(isinstance(each, ast.List | ast.Tuple | ast.Dict | ast.Set) for each in inner)
+    return not has_rows and any(_is_timed(each, locate, timed) for each in inner)
 
 
 def _is_new_object(node: ast.expr) -> bool:
