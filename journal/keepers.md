@@ -18,9 +18,18 @@ of the state has that. A view keeps live workers only if every keeper's worker l
 | A resize or a resume would lose a rank's own data | Exit 2, with the name |
 | The job would shrink to such a size by itself | It waits for machines, and gives the name as the reason |
 
-These have no keeper: a variable that each pass sets before it reads it, a variable with a clock's reading, and what only the step function changes, unless the loop or the code after it names that.
+These have no keeper: a variable that each pass sets before it reads it, a timing, and what only the step function changes, unless the loop or the code after it names that.
 The last keeps a cache cheap, and a list of predictions whole. A copy that a new rank took from the others counts as equal until that rank changes it. Without that, rank 0's list of losses
 would have stopped a job that grew from one worker from ever shrinking again.
+
+**Logging must not stop a shrink.** As first built, `spent += time.time() - t0` did, and so did a tokenizer's padding. Of the 17 programs in `tests/programs` that carry data, 4 were refused on fewer workers.
+Now only `collects_rows` is, rightly. Three rules did that, and each reads the user's intent from the source:
+
+| Data | Rule | What it gives up |
+| --- | --- | --- |
+| A timing: all that the source puts there is arithmetic on a clock's readings (`timings.py`) | No keeper, since no replay gives it back | A new worker begins it afresh. A duration that comes through the program's own function is not recognised, and is kept like a result |
+| A library's object that the program only calls | It has keepers, but may differ between ranks | A departing rank's own results in such an object |
+| What the step function gathers, and the running code only prints | The same | The lines that a departing rank would have printed |
 
 **A keeper must be known in time.** Searches grow seldom, so rank 0's first row at step 1,000 could go unnamed for hundreds of steps. Two things shorten that.
 At each check of the state, `worker/glance.py` reads the running code's variables, one level deep, and calls for a search when one first changes.
@@ -34,8 +43,8 @@ And a donor searches before it gives its state, and refuses if it has data that 
 | Compare ranks by the search's samples | They have only a list's ends. So each search now digests all carried data, at about the cost of encoding it for a checkpoint |
 | No keepers in a job that also has data which cannot be saved | It lost the saved data in silence. Such a job now replays from its first step within its first minute, and later exits 2 by name |
 
-**The price.** A script with any counter outside `state` pays a replay for each lost or added worker. A sum or a list of durations cannot be told from results, and differs
-between ranks, so it also keeps a pool from shrinking. The log says both at once, with the remedy. No figure was measured. The examples, the Trainer and the benchmarks' programs carry nothing.
+**The price.** A script with any counter outside `state` pays a replay for each lost or added worker. Data that differs between ranks also keeps a pool from shrinking.
+The log says both at once, with the remedy. No figure was measured. The examples, the Trainer and the benchmarks' programs carry nothing.
 `--self-test` in a new job that has keepers restarts all ranks, as a fault would.
 
 Under `balance` a new worker needs no view, so there the leader ends the view when a heartbeat shows a keeper without a state. If every such heartbeat is lost while the worker starts, it begins afresh.

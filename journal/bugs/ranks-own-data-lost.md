@@ -8,7 +8,7 @@ The job exits 0, and the file lacks rows. 0.4.0 lost them at the kill too, but a
 **Fix.** [Each rank that carries data is a keeper](../keepers.md). Its loss sends the job back to a checkpoint. A size that would lose its data is refused by name, or the job waits for machines.
 A first fix made only the lowest rank that fills a container its keeper, which left a sum and the other ranks' rows to begin afresh.
 
-**What is left.** [A first change that only the lost rank had just made](donor-lacks-the-change.md).
+**What is left.** [A first change that only the lost rank had just made](donor-lacks-the-change.md). A departing rank also takes its timings, its library's objects and its printed logs with it, by design.
 
 **Mended beside it.** A job of one that resumed on more workers gave each a copy of the rows that its step function had collected. Such a list now stays with its rank.
 
