@@ -73,8 +73,14 @@ class Client:
     """
 
     def __init__(
-        self, addresses: list[str], secret: bytes, crowd: int = 1, seats: Seats | None = None
+        self,
+        addresses: list[str],
+        secret: bytes,
+        crowd: int = 1,
+        seats: Seats | None = None,
+        new_host: str = "",
     ) -> None:
+        self.new_host = new_host  # As in `StatusRequest`.
         self.repeat_s = max(_REPEAT_S, crowd / _CROWDS_REPEATS)
         self.seats, self._secret = seats or Seats.of(addresses), secret
         self._peers = list(map(self._dial, addresses))
@@ -115,7 +121,7 @@ class Client:
         for link in links.values():
             link.close()
         if self._serial:  # The newcomers have yet to hear the last question.
-            self.send(StatusRequest(self._serial, with_report=False))
+            self.send(self._question(self._serial, with_report=False))
 
     async def status(self, timeout_s: float, *, full: bool = True) -> Status:
         """The job as it was at some moment during this call. `full` adds the lists of processes.
@@ -125,7 +131,7 @@ class Client:
         self._serial += 1
         self.words, self.has_leader, self._report = {}, False, self._end
         self.unled_since = self.unled_since or time.monotonic()
-        await self._ask(StatusRequest(self._serial, full), lambda: self._report, timeout_s)
+        await self._ask(self._question(self._serial, full=full), lambda: self._report, timeout_s)
         assert self._report is not None
         # Wait briefly for the other coordinators. Only a paused one uses up this time, since a dead
         # one's connection is closed.
@@ -137,7 +143,7 @@ class Client:
     async def is_led(self, timeout_s: float) -> bool:
         """Whether a leader answers, and has told of no halt. That costs it no status."""
         self._serial, self.has_leader = self._serial + 1, False
-        self.send(StatusRequest(self._serial, with_report=False))
+        self.send(self._question(self._serial, with_report=False))
         await self._until(lambda: self.has_leader or self._end, timeout_s)
         return self.has_leader and not self._end
 
@@ -192,8 +198,13 @@ class Client:
                     self._news.clear()
                     await self._news.wait()
 
+    def _question(
+        self, serial: int, *, full: bool = True, with_report: bool = True
+    ) -> StatusRequest:
+        return StatusRequest(serial, full, with_report, self.new_host)
+
     def _dial(self, address: str) -> RedialingLink:
-        loop, hello = asyncio.get_running_loop(), partial(StatusRequest, AT_THE_END, False)
+        loop, hello = asyncio.get_running_loop(), partial(self._question, AT_THE_END, full=False)
         return RedialingLink(loop, address, self._secret, _Answer, self._receive, hello=hello)
 
     def _receive(self, message: _Answer) -> None:

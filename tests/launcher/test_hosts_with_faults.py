@@ -69,13 +69,13 @@ def test_a_launch_that_is_older_than_a_stop_does_not_resume_the_job(shell):
     stopped = target.stop(120)
     (shell.folder / "heard").touch()
     shell.until(lambda: "waits for the next launch" in late.err)
-    shell.until((shell.folder / "2/agent-1/.lock").exists)
-    for _ in range(20):  # Its agent calls meanwhile.
+    for _ in range(20):  # It calls meanwhile.
         time.sleep(0.1)
         assert target.status(120).over
     first.signal(signal.SIGCONT)
     first.ends_with(75)
     late.ends_with(69)
+    assert not (shell.folder / "2/agent-1/.lock").exists()
     after = Target.of_run(shell.folder / "1").status()
     assert (after.state, after.last_halt) == ("stopped", stopped.last_halt)
 

@@ -49,6 +49,7 @@ from samestep.core.messages.evaluation import Ask
 from samestep.core.messages.seats import Offer, ReplaceRequest
 from samestep.core.messages.status import (
     AT_THE_END,
+    SPENT,
     CoordinatorStatus,
     FarStop,
     Knock,
@@ -66,6 +67,7 @@ from samestep.protocol.history import History
 from samestep.protocol.leader.evaluations import EvaluationScheduler
 from samestep.protocol.leader.leader import Leader
 from samestep.protocol.leader.takeover import Takeover
+from samestep.protocol.succession import host_in
 from samestep.system.event_loop import SteadyClock, run
 from samestep.system.paths import Location
 from samestep.transport.frames import encode_compactly
@@ -172,7 +174,7 @@ class Coordinator:
         self._callers: dict[Link, int | str] = {}  # An agent's id, or a coordinator's address.
         self._resizers: list[tuple[Link, int]] = []  # In the order of their entries, with sizes.
         # The run that was last asked for. A launcher is about to say which that is.
-        self._launched_for = inf if launched else 0
+        self._launched, self._launched_for = launched, inf if launched else 0
         self._watchers = Watchers(
             loop,
             address,
@@ -180,6 +182,7 @@ class Coordinator:
             lambda: self._shared_name,
             expects_run=lambda: self._history.runs.number < self._launched_for,
             entries=lambda: self._history.length,
+            command=lambda: self._history.start.command if self._history.start else (),
         )
         self._last_sent: tuple[FromLeader | None, bytes] = None, b""
         self.replica = Replica(
@@ -217,6 +220,16 @@ class Coordinator:
     def _has_agents_at_work(self) -> bool:
         history = self._history
         return history.runs.is_open and bool(self.agents.keys() - history.exit_orders.keys())
+
+    @property
+    def _is_spent(self) -> bool:
+        """Whether the run that it was launched for has ended, so that it is about to be ended too.
+
+        Other hosts may by now have launched another job at the same addresses. So it talks to no
+        new peer, which would take up its ledger, and tells no new launch of its job.
+        """
+        runs = self._history.runs
+        return self._launched and not runs.is_open and runs.number >= self._launched_for
 
     @property
     def rest_s(self) -> float:
@@ -267,6 +280,7 @@ class Coordinator:
         entry = entries.decode(payload)
         self._history.apply(index, entry)
         self._learned = index + 1
+        self.replica.seal(is_sealed=self._is_spent)
         if isinstance(entry, Halt):
             self._halted_at = self.now()
             self._resizers.clear()
@@ -321,6 +335,7 @@ class Coordinator:
         leader.learned(entry)
         if isinstance(entry, Halt):
             self._launched_for = 0
+            self.replica.seal(is_sealed=self._is_spent)
             self._watchers.tell_end()
 
     def _become_leader(self, term: int, *, needs_token: bool = False) -> None:
@@ -468,8 +483,11 @@ class Coordinator:
                     self._evaluations.ask(message, self.now(), leader.term.roster.policy.deadline_s)
             case StatusRequest(serial) if serial == AT_THE_END:
                 self._watchers.listeners.add(link)
-                if self.replica.seats.number:
+                if self.replica.seats.number and not self._is_of_next_launch(message):
                     link.send(self.replica.seats)
+            case StatusRequest() if self._is_of_next_launch(message):
+                own = CoordinatorStatus(self._address, os.getpid(), waiting_for=SPENT)
+                link.send(Presence(message.serial, own, Seats.of(self.replica.seats.first)))
             case StatusRequest():
                 leads = bool(leader or self._copy)
                 seats, absent = self.replica.seats, self._seating.absent if leads else ()
@@ -484,6 +502,7 @@ class Coordinator:
                 pass
             case RunRequest(asked):
                 self._launched_for = asked.number
+                self.replica.seal(is_sealed=self._is_spent)
                 if leader is not None and leader.request_run(asked):
                     link.send(Accepted())
             case StopRequest():
@@ -503,7 +522,7 @@ class Coordinator:
                 if leader is not None and leader.term.roster.heartbeats and not is_repeat:
                     self._resizers.append((link, message.machines))
                     leader.request_resize(message.machines)
-            case _:
+            case _ if link in self._callers or not self._is_spent:
                 self._callers[link] = message.sender
                 self.replica.receive(message)
 
@@ -533,6 +552,9 @@ class Coordinator:
                 self.replica.send(lead.address, replace(stop, is_passed_on=True))
         elif stop.run == self._history.runs.number:
             self._leader.request_stop(if_short=stop.if_short)
+
+    def _is_of_next_launch(self, request: StatusRequest) -> bool:
+        return self._is_spent and request.new_host not in ("", host_in(self._address))
 
     def _is_other_job(self, job: str) -> bool:
         return job not in ("", f"{self._history.job:016x}")

@@ -19,6 +19,7 @@ from samestep.protocol.consensus.messages import Heritage
 from samestep.storage.ledger import CorruptLedger, Ledger
 from samestep.storage.rollback_guard import RollbackGuard
 from samestep.system.polling import BusyPoll
+from samestep.transport.link import Link
 from samestep.transport.tcp import RedialingLink
 
 log = logging.getLogger(__name__)
@@ -49,6 +50,7 @@ class Replica:
         self._loop, self._me, self._folder, self._secret = loop, me, folder, secret
         self._listener = listener
         self._closed = False
+        self._sealed: set[Link] | None = None
         self._heard_at = loop.time()
         self._waited: tuple[str | None, int] = (None, 0)
         self._busy_poll = BusyPoll(loop)
@@ -144,6 +146,13 @@ class Replica:
             self._peer_links[message.sender] = self._dial(message.sender)
         self._run(self._node.receive, message)
 
+    def seal(self, *, is_sealed: bool) -> None:
+        """While it is sealed, it sends only on the connections that it had before."""
+        if not is_sealed:
+            self._sealed = None
+        elif self._sealed is None:
+            self._sealed = {peer.link for peer in self._peer_links.values() if peer.connected}
+
     def peer_closed(self, address: str) -> None:
         self._run(self._node.peer_closed, address)
 
@@ -162,7 +171,8 @@ class Replica:
     def send(self, address: str, message: object) -> None:
         if address not in self._peer_links and address in self._node.peers.audience:
             self._peer_links[address] = self._dial(address)
-        if peer := self._peer_links.get(address):
+        peer = self._peer_links.get(address)
+        if peer and (self._sealed is None or peer.link in self._sealed):
             peer.send(message)
 
     def soon(self, callback: Callable[[], None]) -> None:

@@ -38,9 +38,10 @@ class Watchers:
         *,
         expects_run: Callable[[], bool] = bool,
         entries: Callable[[], int] = int,
+        command: Callable[[], tuple[str, ...]] = tuple,
     ) -> None:
         self._loop, self._address, self._leader, self._shared = loop, address, leader, shared
-        self._expects_run, self._entries = expects_run, entries
+        self._expects_run, self._entries, self._command = expects_run, entries, command
         self._waiting: dict[Link, StatusRequest] = {}
         self._rested_at = 0.0
         self.listeners: set[Link] = set()  # Those that have asked for a report `AT_THE_END`.
@@ -78,7 +79,8 @@ class Watchers:
         @cache
         def frame(request: StatusRequest) -> bytes:
             made = status(request.with_workers)
-            return encode_compactly(Report(request.serial, self._address, made, self._entries()))
+            report = Report(request.serial, self._address, made, self._entries(), self._command())
+            return encode_compactly(report)
 
         for link, request in requests.items():
             if not link.closed:

@@ -24,7 +24,7 @@ from samestep.core.errors import (
     UsageError,
     trying_to,
 )
-from samestep.core.messages.status import Status
+from samestep.core.messages.status import SPENT, Status
 from samestep.launcher.commands import Commands
 from samestep.launcher.handover import hand_over, heritages, leave_former_coordinators, note_company
 from samestep.launcher.hosts import await_own_name
@@ -33,6 +33,7 @@ from samestep.launcher.missed_end import note_missed_end, shared_halt
 from samestep.launcher.mounts import require_ledgers_folder
 from samestep.launcher.occupancy import occupy
 from samestep.launcher.options import AgentOptions, check_coordinator_count
+from samestep.launcher.other_job import sign_of_other_job
 from samestep.launcher.outdated import retire_outdated_ledgers
 from samestep.launcher.progress import Progress
 from samestep.launcher.renumber import note_new_name, renumber
@@ -160,13 +161,33 @@ class OneMachine(Supervisor):
         self._looked_at, self._entries_at_first = 0.0, 0
         self._shared_halt: Halt | None = None
         self._gone_at: float | None = None  # When the notice of a SIGTERM runs out.
+        self._is_early = False  # Whether it has met coordinators whose run had ended.
 
     async def first_status(self) -> Status:
         first = await super().first_status()
-        self._entries_at_first = self.client.report.entries
-        if first.over:
-            log.warning("run %d has ended, so this host waits for the next launch", first.run)
+        while first.over and self.client.report.leader not in self.commands.own_addresses:
+            self._come_early()
+            self.client.follow(first.next_run)
+            await asyncio.sleep(self.client.repeat_s)
+            first = await super().first_status()
+        self._entries_at_first, self.client.new_host = self.client.report.entries, ""
+        await self.require_own_job()
         return first
+
+    async def require_own_job(self) -> None:
+        """Call after the first status. It does not return if that was another job's."""
+        report, commands = self.client.report, self.commands
+        folder = commands.folder / f"agent-{self._place}"
+        if sign := await sign_of_other_job(report, commands.options, folder, SHARED_S):
+            why = f"the coordinators' job {report.status.job} is another job, since {sign}"
+            remedy = "Launch this one when they have left, or give it coordinators of its own"
+            self.finish(RunResult(Exit.USAGE, f"{why}. {remedy}"))
+            await asyncio.Future()  # The end cancels this.
+
+    def _come_early(self) -> None:
+        if not self._is_early:
+            log.warning("the coordinators' run has ended, so this host waits for the next launch")
+        self._is_early = True
 
     async def keep_seats(self) -> None:
         await self.seating.serve(self.client)
@@ -229,6 +250,8 @@ class OneMachine(Supervisor):
                 ping_at = time.monotonic() + _PING_S
 
     def leaderless(self) -> None:
+        if any(word.coordinator.waiting_for == SPENT for word in self.client.words.values()):
+            self._come_early()
         for agent in self.agents.values():
             if agent.is_dismissed:
                 if not self.commands.coordinators:

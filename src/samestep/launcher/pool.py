@@ -98,6 +98,7 @@ class PoolMachine(OneMachine):
     async def first_status(self) -> Status:
         first = await self._status()
         self._entries_at_first = self.client.report.entries
+        await self.require_own_job()
         if not first.run_is_open and (halt := first.last_halt):
             reason = halt.reason if first.state == "finished" else NO_OPEN_RUN + halt.reason
             self.finish(RunResult(halt.code, reason, first))

@@ -4,8 +4,8 @@ A job ends when its ledger records a halt. An agent's exit does not end it, sinc
 crashed, or have been dismissed by a resize.
 
 A supervisor belongs to one run for life: the one that is open when it first hears a leader, or else
-the next. It asks only its own coordinators to open that. So a host that comes late for a run cannot
-have the next opened by coordinators that are about to leave.
+the next. It asks only its own coordinators to open that, and takes no number from those of another
+host that are about to leave, since they may be another job's.
 """
 
 import asyncio
@@ -259,7 +259,9 @@ class Supervisor(ABC):
                 self._start(service)
             crowd = 1 if self._coordinators else self.commands.machines
             addresses, seats = self.commands.addresses, self.commands.seats
-            with closing(Client(addresses, self.secret, crowd, seats)) as self.client:
+            # A pool's machine is to hear of a run that has ended, since it must not open the next.
+            host = "" if self.commands.options.pool else self.commands.host
+            with closing(Client(addresses, self.secret, crowd, seats, host)) as self.client:
                 tasks = [asyncio.create_task(each) for each in (self._follow(), self.keep_seats())]
                 for task in tasks:
                     self._end.add_done_callback(partial(_cancel, task))

@@ -120,6 +120,9 @@ class Status(Struct, kw_only=True):
         return self.run + (not self.run_is_open)
 
 
+SPENT = "its run has ended"
+"""All that a coordinator which is about to leave tells another host's new `launch`."""
+
 AT_THE_END = 0
 """The serial of a request that only the leader answers, when it next halts the job."""
 
@@ -130,6 +133,7 @@ class StatusRequest(Record, frozen=True, tag=True):
     serial: int
     with_workers: bool = True
     with_report: bool = True
+    new_host: str = ""  # From a `launch` that has yet to learn its run: the name of its host.
 
 
 class Presence(Record, frozen=True, tag=True):
@@ -147,6 +151,7 @@ class Report(Record, frozen=True, tag=True):
     leader: str
     status: Status
     entries: int = 0  # The length of the ledger.
+    command: tuple[str, ...] = ()  # The script and its arguments, as the ledger has them.
 
 
 class Knock(Record, frozen=True, tag=True):
