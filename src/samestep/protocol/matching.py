@@ -34,11 +34,6 @@ class Matching:
         """The steps whose passes the ledger shows to be unmatched."""
         return range(self.upto, self._recorded)
 
-    @property
-    def expects_second(self) -> bool:
-        """Whether the job has more than one worker, or would have but for a fault."""
-        return self._single_from is None
-
     def is_matched(self, step: int, admitted_at: Collection[int]) -> bool:
         """Whether it is enough that workers which got their states at these steps agree here."""
         if step <= self.upto or self._is_exempt:

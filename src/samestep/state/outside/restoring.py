@@ -67,7 +67,6 @@ class Share(NamedTuple):
     left: list[str]
     program: int
     borrowed: list[str]
-    givers: int = 0  # How many ranks agree on `common`.
 
 
 def share_of(saved: Sequence[bytes | None], rank: int) -> Share | None:
@@ -98,7 +97,6 @@ def share_of(saved: Sequence[bytes | None], rank: int) -> Share | None:
         first.left,
         first.program,
         sorted(agreed),
-        list(heads.values()).count(since),
     )
 
 
