@@ -294,3 +294,8 @@ These pinned the loss of [a rank's own data](bugs/ranks-own-data-lost.md).
 | `test_only_the_last_weights_are_exported` | The guard that exits prints the result too | That guard is now taken, with the last weights |
 | `test_a_first_step_that_is_only_shown_costs_a_finished_job_no_replay` | Replaced by `test_a_finished_job_that_is_not_asked_where_it_begins_replays_nothing` | Any read now costs that replay, since the source is no longer asked |
 | `test_other_first_weights_do_no_harm_to_an_ordinary_preamble` | It keeps the rank, not the first step | With no checkpoint of step 0, whole numbers are compared too |
+
+## Reruns of an earlier release's job
+
+`tests/promises/upgrade.py` gives `--trust` to its `replay` and its `fork`, since an earlier release left no [note in the home](trusting-a-folder.md). It compares the same digests.
+The expected failure for `tar -A` now has its bug's name as its reason. No assertion changed.

@@ -6,7 +6,7 @@ nobody expects it to run anything. Tests on real processes, with a second home s
 | Way | Since |
 | --- | --- |
 | The source in `programs/` | This release's editions |
-| The recorded command and directory, which can name a script that came with the folder, or any on the machine | 0.1.0 |
+| The recorded command and directory, which can name a script that came with the folder, or any on the machine | Earlier releases |
 | A checkpoint's carried data, which can put a `partial` of any loaded function into a variable of the user's own script | This release's carried data |
 
 **Chosen.** When a job accepts a program, its agent leaves two empty files in the user's home. Their names are digests of the job's id, directory and command, with
