@@ -5,9 +5,9 @@
 **How it showed.** Hosts without a coordinator left A about 5 s before the others. Their second launch asked A's leader, and took A's next run, 2, for its own.
 B's coordinators knew only run 1, so those hosts exited 69, and B waited for them for ever.
 
-Two worse cases were then found by reading.
+Two worse cases were then found by reading, and reproduced.
 
-- B's empty coordinators pass for wiped ones, so one of A's that is still up gives them A's ledger.
+- B's empty coordinators pass for wiped ones, so one of A's that is still up gives them A's ledger. B then stood at A's last step.
 - A machine of pool B, whose standing coordinators had finished A, exited 0 with A's digest.
 
 **Cause.** A job has no id until its first view, so a launch in an empty folder has none to compare. Only its addresses named the job.
@@ -29,4 +29,4 @@ compares the job's id with the claims in its own folders before it reports an en
 
 **Still open.** `early-host-joins-the-job-before`.
 
-**Tests.** `tests/launcher/test_sweep.py`.
+**Tests.** `tests/launcher/test_sweep.py`. The one for pools with their own coordinators passed before the fix too.
