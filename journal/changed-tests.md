@@ -299,3 +299,9 @@ These pinned the loss of [a rank's own data](bugs/ranks-own-data-lost.md).
 
 `tests/promises/upgrade.py` gives `--trust` to its `replay` and its `fork`, since an earlier release left no [note in the home](trusting-a-folder.md). It compares the same digests.
 The expected failure for `tar -A` now has its bug's name as its reason. No assertion changed.
+
+## A launch that waits for the next one
+
+| Test | Change | Why it is as strict |
+| --- | --- | --- |
+| `test_a_launch_that_is_older_than_a_stop_does_not_resume_the_job` | It waited for the late host's agent to start. It now asserts that none starts | The launcher still calls meanwhile, and the exit codes and the halt are checked as before |
