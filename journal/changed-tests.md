@@ -305,3 +305,5 @@ The expected failure for `tar -A` now has its bug's name as its reason. No asser
 | Test | Change | Why it is as strict |
 | --- | --- | --- |
 | `test_a_launch_that_is_older_than_a_stop_does_not_resume_the_job` | It waited for the late host's agent to start. It now asserts that none starts | The launcher still calls meanwhile, and the exit codes and the halt are checked as before |
+
+`test_a_lost_piece_comes_back_from_a_checkpoint` pinned a replay from step 3 beside a checkpoint of step 6. That was [a bug](long-steps.md), and it now requires exactly step 6.
