@@ -11,8 +11,8 @@ import os
 import resource
 import threading
 import weakref
-from collections import deque
-from collections.abc import Callable
+from collections import Counter, deque
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import cache
 from itertools import count
@@ -37,6 +37,7 @@ _MADV_COLLAPSE = 25  # From Linux 6.1, even where shared memory has no huge page
 _FAILED = ctypes.c_void_p(-1).value
 _IDLE_STEPS = 16
 _KEPT_STEPS = 2
+_MAKERS, _MAKERS_BYTES = 2, 32 << 20  # The most threads that make regions, and the least for each.
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _pointer, _size, _int = ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int
@@ -290,7 +291,17 @@ class Pool:
         self._last_sizes: set[int] = set()  # and the last that asked for any.
         self._exposed: dict[Region, int] = {}  # Those that the program has, and since when.
         self._held: list[tuple[int, Region]] = []  # Free, but found to be `held` in this step.
+        self._unmade = Counter[int]()  # By size, how many are expected and not yet begun.
         self._lock = threading.Lock()
+
+    def expect(self, sizes: Iterable[int]) -> None:
+        """All these will soon be in use at once. Other threads make those that the pool lacks."""
+        wanted = Counter(_whole_pages(size) for size in sizes if size >= MIN_SHARED_BYTES)
+        with self._lock:
+            self._unmade = wanted - Counter({size: len(x) for size, x in self._free.items()})
+            makers = min(sum(self._unmade.elements()) // _MAKERS_BYTES, _MAKERS)
+        for _ in range(makers):
+            threading.Thread(target=self._make_expected, name="samestep-pool", daemon=True).start()
 
     def has(self, size: int) -> bool:
         """Whether `allocate` needs no new memory."""
@@ -320,6 +331,8 @@ class Pool:
                 self._make_room(pages)
             free = self._free.setdefault(pages, deque())
             used = self._take_unheld(free)
+            if not used and self._unmade[pages]:
+                self._unmade[pages] -= 1
         region = used[1] if used else _new_region(size)
         forks, step = _forks.count(), self._step
         if exposed:
@@ -350,8 +363,20 @@ class Pool:
     def trim(self) -> None:
         """Drops the free regions, if they are a large part of the machine's memory."""
         with self._lock:
+            self._unmade.clear()
             if sum(size * len(free) for size, free in self._free.items()) > _most_idle_bytes():
                 self._drop_idle(before=self._step + 1)
+
+    def _make_expected(self) -> None:
+        with suppress(MemoryError, OSError):  # `allocate` will meet the same error, and report it.
+            while True:
+                with self._lock:
+                    if not (size := next(self._unmade.elements(), 0)):
+                        return
+                    self._unmade[size] -= 1
+                made = self._step, _new_region(size)
+                with self._lock:
+                    self._free.setdefault(size, deque()).append(made)
 
     def _take_unheld(self, free: deque[tuple[int, Region]]) -> tuple[int, Region] | None:
         """The last to have come back that nobody holds. The held ones wait for the next step."""

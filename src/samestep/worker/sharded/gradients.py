@@ -8,6 +8,7 @@ element of one of its tensors.
 import threading
 from bisect import bisect_left
 from collections import defaultdict
+from collections.abc import Collection
 from dataclasses import dataclass
 from typing import Any
 
@@ -34,15 +35,17 @@ class _Draft:
 
 
 class Gradients:
-    def __init__(self, run: BodyRun, weights: Weights, pool: Pool) -> None:
+    """`usual` are the pieces that the step before `used`."""
+
+    def __init__(self, run: BodyRun, weights: Weights, pool: Pool, usual: Collection[int]) -> None:
         self.calls: set[Name] = set()
-        self._run, self._weights, self._pool = run, weights, pool
+        self.used: dict[int, None] = {}  # The pieces that any slot has given to, in that order.
+        self._run, self._weights, self._pool, self._usual = run, weights, pool, usual
         self._lock = threading.RLock()
         # By slot and tensor, the elements that have been given.
         self._given: defaultdict[int, dict[int, list[Span]]] = defaultdict(dict)
         self._drafts: defaultdict[int, dict[int, _Draft]] = defaultdict(dict)  # By slot and piece.
         self._pieces: defaultdict[int, set[int]] = defaultdict(set)  # By slot, those given to.
-        self._used: set[int] = set()  # By any slot.
         self._ended: set[int] = set()
         run.rounds_pieces, run.before_slot = weights.specs.sharding.rounds, self._wait_for_room
 
@@ -63,7 +66,7 @@ class Gradients:
             given.insert(at, (start, stop))
             for piece, each in self._weights.window(tensor, start, stop):
                 self._pieces[slot].add(piece)
-                self._used.add(piece)
+                self.used[piece] = None
                 self._fill(slot, piece, each, values[each.start - start : each.stop - start])
 
     def end(self, slot: int) -> None:
@@ -107,9 +110,12 @@ class Gradients:
             earlier = (x for x in run.held.slots if x < slot and x not in self._ended)
             if self._is_given(slot) or not all(map(self._is_given, earlier)):
                 return
-            sizes = Sizes.of(sharding, self._used)
+            sizes, likely = Sizes.of(sharding, self.used), list(self.used or self._usual)
         first = next(start for start, stop in run.held.subtrees if start <= slot < stop)
         run.wait_for_room(slot, sizes.stack(slot - first + 1))
+        if not (slot - first) % 2:  # The next leaf is added to this one, and so is never kept.
+            lengths, dtypes = self._weights.lengths, self._weights.dtypes
+            self._pool.expect(lengths[piece] * dtypes[piece].itemsize for piece in likely)
 
     def _is_given(self, slot: int) -> bool:
         has_all = len(self._pieces[slot]) == len(self._weights.pieces) and not self._drafts[slot]

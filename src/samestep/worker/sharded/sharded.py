@@ -108,6 +108,7 @@ class Link:
         self.weights, self._first = weights, first
         self._session: Session | None = None
         self._gradients: dict[BodyRun, Gradients] = {}
+        self._usual: Collection[int] = ()
 
     @staticmethod
     def of(sharded: Sharded) -> "Link":
@@ -123,8 +124,10 @@ class Link:
         if self._session is None:
             raise UsageError("put the `Sharded` in `state`, or give it to `job.shard`")
         run.check_open()
-        found = self._gradients.get(run) or Gradients(run, self.weights, self._session.pool)
+        pool = self._session.pool
+        found = self._gradients.get(run) or Gradients(run, self.weights, pool, self._usual)
         return self._gradients.setdefault(run, found)
 
     def end_run(self) -> None:
+        self._usual = next((x.used for x in self._gradients.values() if x.used), self._usual)
         self._gradients, self.holder.update = {}, None
