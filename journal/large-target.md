@@ -59,3 +59,5 @@ The digest after three steps was that of the first run, which had 15 machines th
 
 **The question.** Where does a step's time go on these machines? One host cannot say, since its pages and its network cost far less. Eight machines with one copy of the
 state and 72 slots each do a machine's work of the target: nine slots, 3 GiB of weights, and about as much state.
+
+**The next question.** Do [the changes that followed](fresh-pages.md) hold there, in time and in memory? Two such groups run side by side, one with torch's huge pages.

@@ -21,7 +21,9 @@ from samestep.system.linux import trim_heap
 from samestep.torch.buckets import two_gradients
 from samestep.torch.outcome import PendingUpdate
 from samestep.torch.sharded import absent, parameters
+from samestep.torch.sharded.courier import LEAST_BYTES, Courier
 from samestep.torch.sharded.update import PieceUpdate
+from samestep.torch.shared import aliases
 from samestep.torch.shared.clipping import norm_of
 from samestep.worker.sharded.sharded import Sharded
 from samestep.worker.step import Part, Step
@@ -80,16 +82,23 @@ class ShardedOptimizer:
                 if parameter in used:
                     raise two_gradients()
                 used.add(parameter)
-                self._contribute(part, parameter, gradient.detach().to_dense(), weight)
+                gradient = gradient.detach().to_dense()  # If the first is kept, this is not alone.
+                if gradient.nbytes >= LEAST_BYTES and aliases.is_alone(gradient):
+                    # It is scaled here, since another thread may not flush to zero as this does.
+                    scaled = gradient if weight == 1 else gradient.mul_(weight)
+                    work = partial(self._contribute, part, parameter, scaled, 1)
+                    courier.carry(work, scaled.nbytes)
+                else:
+                    self._contribute(part, parameter, gradient, weight)
 
-        with ExitStack() as hooks:
+        with Courier() as courier, ExitStack() as hooks:
             for each in self.names:
                 if each.requires_grad:
                     register: Any = each.register_post_accumulate_grad_hook
                     hooks.enter_context(register(take))
             yield
-        for each in self.names:
-            take(each)
+            for each in self.names:
+                take(each)
         self.sharded.finish(part)
 
     def end_body(self, step: Step, outcome: PendingUpdate) -> None:
