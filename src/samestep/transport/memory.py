@@ -295,10 +295,16 @@ class Pool:
         self._lock = threading.Lock()
 
     def expect(self, sizes: Iterable[int]) -> None:
-        """All these will soon be in use at once. Other threads make those that the pool lacks."""
+        """All these will soon be in use at once. Other threads make those that the pool lacks.
+
+        It drops the other free regions, if they are a large part of the machine's memory.
+        """
         wanted = Counter(_whole_pages(size) for size in sizes if size >= MIN_SHARED_BYTES)
         with self._lock:
-            self._unmade = wanted - Counter({size: len(x) for size, x in self._free.items()})
+            free = Counter({size: len(regions) for size, regions in self._free.items()})
+            self._unmade, surplus = wanted - free, list((free - wanted).elements())
+            for size in surplus if sum(surplus) > _most_idle_bytes() else ():
+                self._free[size].popleft()
             makers = min(sum(self._unmade.elements()) // _MAKERS_BYTES, _MAKERS)
         for _ in range(makers):
             threading.Thread(target=self._make_expected, name="samestep-pool", daemon=True).start()
@@ -362,10 +368,7 @@ class Pool:
 
     def trim(self) -> None:
         """Drops the free regions, if they are a large part of the machine's memory."""
-        with self._lock:
-            self._unmade.clear()
-            if sum(size * len(free) for size, free in self._free.items()) > _most_idle_bytes():
-                self._drop_idle(before=self._step + 1)
+        self.expect(())
 
     def _make_expected(self) -> None:
         with suppress(MemoryError, OSError):  # `allocate` will meet the same error, and report it.

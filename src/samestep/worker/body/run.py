@@ -423,8 +423,7 @@ class BodyRun:
         session, number = self._session, self._number
 
         def send(span: Span, data: Bytes) -> None:
-            sent = data if spec.piece is None else memory.as_gift(data)
-            session.queue(Contribution(number, spec, span, listing), sent)
+            session.queue(Contribution(number, spec, span, listing), data)
 
         return send
 
