@@ -6,7 +6,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Self
 
 LEAST_BYTES = 1 << 20  # Less is copied sooner than a thread wakes.
-_MOST_BYTES = 128 << 20  # Of gradients that outlive their turn in the backward pass.
+_MOST_BYTES = 96 << 20  # Of gradients that outlive their turn in the backward pass.
 
 
 class Courier:

@@ -17,7 +17,7 @@ from torch.optim import Optimizer
 from samestep.core.errors import UsageError
 from samestep.core.shards.cut import LONGEST
 from samestep.state.state import State
-from samestep.system.linux import trim_heap
+from samestep.system.linux import pad_heap, trim_heap
 from samestep.torch.buckets import two_gradients
 from samestep.torch.outcome import PendingUpdate
 from samestep.torch.sharded import absent, parameters
@@ -27,6 +27,8 @@ from samestep.torch.shared import aliases
 from samestep.torch.shared.clipping import norm_of
 from samestep.worker.sharded.sharded import Sharded
 from samestep.worker.step import Part, Step
+
+_SPARE_HEAP_BYTES = 192 << 20  # For the gradients of a few layers. See journal/fresh-pages.md.
 
 
 class ShardedOptimizer:
@@ -91,6 +93,7 @@ class ShardedOptimizer:
                 else:
                     self._contribute(part, parameter, gradient, weight)
 
+        pad_heap(_SPARE_HEAP_BYTES)
         with Courier() as courier, ExitStack() as hooks:
             for each in self.names:
                 if each.requires_grad:
