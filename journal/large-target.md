@@ -61,3 +61,4 @@ The digest after three steps was that of the first run, which had 15 machines th
 state and 72 slots each do a machine's work of the target: nine slots, 3 GiB of weights, and about as much state.
 
 **The next question.** Do [the changes that followed](fresh-pages.md) hold there, in time and in memory? Two such groups run side by side, one with torch's huge pages.
+Then 15 and 21 machines run the whole target with checkpoints, since those sizes leave the least memory to spare.
