@@ -3,7 +3,7 @@
 **Problem.** After a worker was replaced, `total += loss` began at 0 and `rows.append(row)` with an empty list, and the job exited 0.
 [The bug](bugs/ranks-own-data-lost.md) weighs four ways.
 
-**Decision.** Every rank that carries saved data is a *keeper* of it. For each name, votes merge the lowest and the highest such rank, and whether their digests differ. Each recorded check
+**Decision.** Every rank that carries saved data is a *keeper* of it. For each name, votes merge the lowest and the highest such rank, and the highest with a value that no lower rank has. (One flag for any difference refused a shrink for a sum that only rank 0 resets.) Each recorded check
 of the state has that. A view keeps live workers only if every keeper's worker lives and keeps its rank. Otherwise the job goes back to a checkpoint, which gives each rank its own data.
 `--recover lossy` turns all of it off.
 

@@ -164,3 +164,11 @@ def test_nor_do_the_settings_of_a_librarys_object(shell):
     write(shell, before=before, loop="tokenizer.enable_truncation(2 + job.rank)")
     assert "carries `tokenizer`" in run(shell, "--until", 6, workers=3, code=75).err
     assert result(run(shell, workers=2)) == 12
+
+
+def test_a_rank_may_go_if_a_lower_one_has_the_same(shell):
+    loop = "running += n\nif n % 4 == 3 and job.rank == 0: running = 0"
+    write(shell, before="running = 0", loop=loop, after="print('running', running)")
+    run(shell, "--until", 6, workers=3, code=75)
+    assert "would lose what rank 1 has in `running`" in run(shell, workers=1, code=2).err
+    assert "[rank 1] running 66" in run(shell, workers=2).out

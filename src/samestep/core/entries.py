@@ -261,7 +261,7 @@ class StateCheck(Record, frozen=True):
     # For each piece of that data, the lowest rank that carries it and the highest,
     keepers: dict[str, int] = {}
     last_keepers: dict[str, int] = {}
-    unlike: tuple[str, ...] = ()  # and the pieces in which ranks differ.
+    needed: tuple[int, ...] = ()  # and, in that order, the highest with a value of its own.
 
 
 class Pacing(Record, frozen=True):

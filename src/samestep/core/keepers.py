@@ -1,9 +1,12 @@
 """The ranks that carry each piece of data outside `state`. See journal/keepers.md."""
 
+from operator import itemgetter
+
 from samestep.core.carried import MOST_NAMED
 from samestep.core.entries import Record
 
 REST = "the rest of its data"
+_MOST_VALUES = 4
 
 
 class Keepers(Record, frozen=True):
@@ -11,21 +14,26 @@ class Keepers(Record, frozen=True):
 
     first: int
     last: int
-    differ: bool = False  # Whether two of them hold other values.
-    digest: int | None = None  # A digest of one's value, unless all only hold another's copy.
+    needed: int = 0  # The highest rank with a value of its own that `holders` lacks.
+    # In a vote, the lowest rank with each value, by its digest. A copy of another's is left out.
+    holders: dict[int, int] = {}
+
+    @classmethod
+    def only(cls, rank: int, digest: int | None) -> "Keepers":
+        return cls(rank, rank, holders={} if digest is None else {digest: rank})
 
     def __or__(self, other: "Keepers") -> "Keepers":
-        digests = {each.digest for each in (self, other) if each.digest is not None}
-        return Keepers(
-            min(self.first, other.first),
-            max(self.last, other.last),
-            self.differ or other.differ or len(digests) > 1,
-            min(digests, default=None),
-        )
+        pairs = [*self.holders.items(), *other.holders.items()]
+        lowest = dict(sorted(pairs, key=itemgetter(1), reverse=True))
+        holders = dict(sorted(lowest.items(), key=itemgetter(1))[:_MOST_VALUES])
+        dropped = (rank for digest, rank in lowest.items() if digest not in holders)
+        needed = max(self.needed, other.needed, *dropped)
+        return Keepers(min(self.first, other.first), max(self.last, other.last), needed, holders)
 
-    def are_lost_at(self, size: int) -> bool:
-        """Whether the ranks that a job of this size lacks hold something that the others do not."""
-        return (self.last if self.differ else self.first) >= size
+    @property
+    def last_needed(self) -> int:
+        """The ranks above this one hold no value that the others lack."""
+        return max(self.first, self.needed, *self.holders.values())
 
 
 def merged(ours: dict[str, Keepers], theirs: dict[str, Keepers]) -> dict[str, Keepers]:

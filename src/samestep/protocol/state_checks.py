@@ -1,5 +1,6 @@
 """What the ledger's checks of the whole state have shown. It is a part of the `History`."""
 
+from itertools import zip_longest
 from typing import NamedTuple
 
 from samestep.core.carried import HARMLESS, READ
@@ -75,11 +76,12 @@ class StateChecks:
 
     def _keepers_in(self, state: StateCheck) -> dict[str, Keepers]:
         found = {}
-        for name, first in state.keepers.items():
-            alike = Keepers(first, state.last_keepers.get(name, first))
+        for (name, first), needed in zip_longest(state.keepers.items(), state.needed):
+            new = Keepers(first, state.last_keepers.get(name, first), needed or first)
+            old = self.keepers.get(name, new)
             # Digests that were taken at other steps show no difference.
-            stays = not state.searched and self.keepers.get(name) == alike
-            found[name] = Keepers(first, alike.last, name in state.unlike and not stays)
+            stays = not state.searched and (old.first, old.last) == (new.first, new.last)
+            found[name] = old if stays else new
         return found
 
     def note_saved(self, names: tuple[str, ...]) -> None:

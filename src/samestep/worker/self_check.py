@@ -235,5 +235,5 @@ class SelfCheck:
             unsaved=self._carried.unsaved if self._carried else (),
             saved_modes=self._state.modes.after_pass if layers else (),
             searched=self._searched,
-            keepers={x: Keepers(self._rank, self._rank, digest=kept[x]) for x in kept},
+            keepers={x: Keepers.only(self._rank, kept[x]) for x in kept},
         )

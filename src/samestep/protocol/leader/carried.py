@@ -96,7 +96,8 @@ def _lost_by_shrinking(history: History, policy: Policy, machines: Sequence[Mach
     size, old = _size(machines), _size(history.view.job_machines if history.view else ())
     if size >= old or not _is_guarded(policy) or policy.recover is Recover.ORIGIN:
         return ""
-    gone = {name: x.last for name, x in history.checks.keepers.items() if x.are_lost_at(size)}
+    needed = {name: each.last_needed for name, each in history.checks.keepers.items()}
+    gone = {name: rank for name, rank in needed.items() if rank >= size}
     if not gone:
         return ""
     return (

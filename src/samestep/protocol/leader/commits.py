@@ -83,7 +83,7 @@ def _found_state(tally: Tally, history: History) -> StateCheck:
         found.saved,
         keepers={name: each.first for name, each in found.keepers.items()},
         last_keepers={name: each.last for name, each in found.keepers.items()},
-        unlike=tuple(name for name, each in found.keepers.items() if each.differ),
+        needed=tuple(each.last_needed for each in found.keepers.values()),
     )
 
 

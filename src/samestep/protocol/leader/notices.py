@@ -57,8 +57,8 @@ def _about_keepers(history: History, kept: dict[str, Keepers]) -> Iterator[str]:
     if policy and policy.recover is not Recover.LATEST:
         return
     ranks = sorted({rank for each in kept.values() for rank in range(each.first, each.last + 1)})
-    is_needed = ranks[-1] > 0 and any(each.are_lost_at(ranks[-1]) for each in kept.values())
-    shrinking = f", and it cannot go on without rank {ranks[-1]}" * is_needed
+    needed = max(each.last_needed for each in kept.values())
+    shrinking = f", and it cannot go on without rank {needed}" * (needed > 0)
     yield (
         f"rank {spell(ranks)} keeps {listed(kept)}, so the job replays from a checkpoint whenever "
         f"such a worker is lost{shrinking}. To avoid that, keep the data in `state` or in "

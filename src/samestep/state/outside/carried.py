@@ -63,7 +63,7 @@ class Carried:
     ) -> None:
         self.names: tuple[str, ...] = ()  # What a checkpoint would hold,
         self.unsaved: tuple[str, ...] = ()  # and what it would lack.
-        self.kept: dict[str, int | None] = {}  # What this rank keeps. See `Keepers.digest`.
+        self.kept: dict[str, int | None] = {}  # What this rank keeps. See `Keepers.holders`.
         self.lost: dict[str, int] = {}  # What the restore lacked, each up to a step.
         self._values, self._census, self._modules = values, Census(), frozenset(sys.modules)
         self._since, self._chances, self._has_warned = step, 1, False
