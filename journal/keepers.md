@@ -18,7 +18,7 @@ of the state has that. A view keeps live workers only if every keeper's worker l
 | A resize or a resume would lose a rank's own data | Exit 2, with the name |
 | The job would shrink to such a size by itself | It waits for machines, and gives the name as the reason |
 
-These have no keeper: a variable that each pass sets before it reads it, a timing, and what only the step function changes, unless the loop or the code after it names that.
+These have no keeper: a variable that each pass sets before it reads it, a number that is a timing, and what only the step function changes, unless the loop or the code after it names that.
 The last keeps a cache cheap, and a list of predictions whole. A copy that a new rank took from the others counts as equal until that rank changes it. Without that, rank 0's list of losses
 would have stopped a job that grew from one worker from ever shrinking again.
 
@@ -27,7 +27,7 @@ Now only `collects_rows` is, rightly. Three rules did that, and each reads the u
 
 | Data | Rule | What it gives up |
 | --- | --- | --- |
-| A timing: all that the source puts there is arithmetic on a clock's readings (`timings.py`) | No keeper, since no replay gives it back | A new worker begins it afresh. A duration that comes through the program's own function is not recognised, and is kept like a result |
+| A timing: all that the source puts there is arithmetic on a clock's readings (`timings.py`) | A number has no keeper, since no replay gives it back. A container has, but may differ between ranks. With none, it lost the losses that a lambda had put beside the times | A new worker begins such a number afresh. A duration that comes through the program's own function is not recognised, and is kept like a result |
 | A library's object that the program only calls | It has keepers, but may differ between ranks | A departing rank's own results in such an object |
 | What the step function gathers, and the running code only prints | The same | The lines that a departing rank would have printed |
 

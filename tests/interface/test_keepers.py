@@ -172,3 +172,10 @@ def test_a_rank_may_go_if_a_lower_one_has_the_same(shell):
     run(shell, "--until", 6, workers=3, code=75)
     assert "would lose what rank 1 has in `running`" in run(shell, workers=1, code=2).err
     assert "[rank 1] running 66" in run(shell, workers=2).out
+
+
+def test_rows_beside_timings_outlast_a_kill(shell):
+    before = "log = {'took': [], 'n': []}; note = lambda key, value: log[key].append(value)"
+    loop = "log['took'].append(time.time()); note('n', n)\nif (n, job.rank) == (7, 0): die_once()"
+    write(shell, before=before, loop=loop, after="print(log['n'])")
+    assert f"[rank 0] {WHOLE}" in run(shell, workers=3).out

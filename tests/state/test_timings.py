@@ -9,7 +9,8 @@ def has(before, loop, name="x"):
     source = f"{before}\nt0 = time.time()\nfor step, loss in steps:\n"
     source += f"    now = time.time(); dt, t0 = now - t0, now; {loop}"
     compile(source, "", "exec")
-    return Timings([source]).has(name, is_number=before == "x = 0")
+    timings = Timings([source])
+    return timings.has_number(name) if before == "x = 0" else timings.may_hold(name)
 
 
 @pytest.mark.parametrize(

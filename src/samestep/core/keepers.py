@@ -2,6 +2,8 @@
 
 from operator import itemgetter
 
+from msgspec import field
+
 from samestep.core.carried import MOST_NAMED
 from samestep.core.entries import Record
 
@@ -16,7 +18,7 @@ class Keepers(Record, frozen=True):
     last: int
     needed: int = 0  # The highest rank with a value of its own that `holders` lacks.
     # In a vote, the lowest rank with each value, by its digest. A copy of another's is left out.
-    holders: dict[int, int] = {}
+    holders: dict[int, int] = field(default_factory=dict)
 
     @classmethod
     def only(cls, rank: int, digest: int | None) -> "Keepers":

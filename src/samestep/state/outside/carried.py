@@ -176,13 +176,12 @@ class Carried:
             word, item = change.name.rpartition(".")[2], search.items.get(change.label, change.node)
             if change.is_bodys and word not in self._wanted:
                 continue
-            if self._timings.has(
-                change.name, is_number=is_a(item, int | float) and word == change.key
-            ):
+            is_number = is_a(item, int | float) and word == change.key
+            if is_number and self._timings.has_number(change.name):
                 continue
-            # A rank may leave with a log of its step function, or a library's last settings.
+            # A rank may leave with a log of its step function, a library's settings, or timings.
             is_log = (change.is_bodys or change.label in read) and word in self._only_printed
-            may_differ = is_log or is_held(change.path)
+            may_differ = is_log or is_held(change.path) or self._timings.may_hold(change.name)
             parts[change.name] += (
                 [] if may_differ else [(change.label, self._digest(item, sampler))]
             )

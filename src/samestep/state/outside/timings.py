@@ -1,7 +1,7 @@
 """Finds, from the source, the data that a program computes from readings of a clock.
 
-No replay gives such data back, so it needs no keeper. A variable or an attribute counts only if
-all that the source puts there is arithmetic on readings. See journal/keepers.md.
+No replay gives such data back, so such a number needs no keeper. A variable or an attribute
+counts only if all that the source puts there is arithmetic on readings. See journal/keepers.md.
 """
 
 import ast
@@ -58,14 +58,18 @@ class Timings:
         own = (x for x in files if x.endswith(".py") and is_own_file(x))
         return cls("".join(linecache.getlines(x, files[x])) for x in own)
 
-    def has(self, name: str, *, is_number: bool) -> bool:
-        """`is_number` means that the last variable or attribute of the name holds one."""
-        words = re.sub(r"\[.*?\]", "", name).split(".")
-        return any(
-            (at > 0, word) in self._names
-            and (word not in self._shared or (is_number and at == len(words) - 1))
-            for at, word in enumerate(words)
-        )
+    def has_number(self, name: str) -> bool:
+        """Of a name whose last variable or attribute holds a number."""
+        return _words(name)[-1] in self._names
+
+    def may_hold(self, name: str) -> bool:
+        """Of a container or an object. Code that this cannot follow may put more into it."""
+        return any(each in self._names and each[1] not in self._shared for each in _words(name))
+
+
+def _words(name: str) -> list[tuple[bool, str]]:
+    """Each with whether it is an attribute."""
+    return [(at > 0, word) for at, word in enumerate(re.sub(r"\[.*?\]", "", name).split("."))]
 
 
 class _Parameter(ast.expr):
