@@ -5,7 +5,9 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
-from samestep.core.entries import Policy
+from samestep.core.entries import Policy, StateSource
+from samestep.core.errors import Exit
+from samestep.protocol.leader.cover import Cover
 from samestep.protocol.leader.lateness import Lateness
 from samestep.protocol.leader.roster import Roster
 
@@ -103,6 +105,38 @@ def test_a_view_that_loses_a_machine_takes_every_spare_that_is_ready(begin, with
         assert job.world.run(10, lambda: history.view != view)
     assert len(history.view.machines) == 5
     comes_to(job, history.cursor + 4)
+
+
+@pytest.mark.parametrize("begin", [Job], indirect=True)
+def test_a_follower_can_match_the_passes_of_the_last_old_worker(begin):
+    job = begin(first=2, machines=3, balance=True, compute_s=1)
+    history, [new] = job.referee.history, add(job, 1)
+    with patch.object(Cover, "_caught_up", lambda *_: False):
+        workers = new.member.context.local_workers
+        assert job.world.run(100, lambda: workers.have_state)
+        comes_to(job, history.cursor + 2)
+        job.agents()[1].die()
+        comes_to(job, history.cursor + 1)
+    comes_to(job, history.cursor + 6)
+    assert all(each.source is StateSource.LIVE for each in list(history.recent_views)[1:])
+    assert history.matching.upto > history.view.start
+
+
+@pytest.mark.parametrize("begin", [Job], indirect=True)
+def test_a_replay_must_come_to_the_state_that_was_matched_without_a_follower(begin):
+    job = begin(first=2, machines=3, balance=True, compute_s=1)
+    add(job, 1)
+    history = job.ledger.leaders()[0].leader.term.history
+    assert job.world.run(100, lambda: history.marked)
+    [(step, state)] = history.marked.items()
+    assert history.checks.step < step
+    history.marked[step] = replace(state, digest=state.digest ^ 1)
+    job.referee.excused.add(Exit.NOT_REPRODUCIBLE)
+    for agent in job.agents():
+        agent.die()
+    add(job, 2)
+    assert job.world.run(100, lambda: history.halt)
+    assert history.halt.reason.startswith(f"step {step}: the state is not what it was")
 
 
 @pytest.mark.parametrize("has_grown", [False, True])

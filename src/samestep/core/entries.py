@@ -427,6 +427,7 @@ class Matched(Record, frozen=True, tag=15):
     """A second process has run every pass before `step`, and has come to the same state."""
 
     step: int
+    state: StateCheck | None = None  # That state, unless another entry has it.
 
 
 class Compared(Record, frozen=True, tag=20):

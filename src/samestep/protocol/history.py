@@ -137,6 +137,8 @@ class History:
         self.may_lack_commits = False  # It is set from a `TakeUp` until the job commits or stops.
         self.exit_orders: dict[int, ExitOrder] = {}  # By agent id.
         self.leaving: tuple[int, ...] = ()  # The agents that the last view or commit sent away.
+        # The last state that only some ranks have matched, by step. A replay must come to it too.
+        self.marked: dict[int, StateCheck] = {}
         self.recent_commits: deque[Commit] = deque(maxlen=100)
         self.recent_views: deque[View] = deque(maxlen=10)
         # What a refused resume leaves the job with: the program that last took it further, and the
@@ -350,6 +352,7 @@ class History:
                 self.compared_at = entry.step
                 self._note_state(entry.step, entry.state)
             case Matched():
+                self.marked = {entry.step: entry.state} if entry.state else self.marked
                 self.matching.note_match(entry.step)
             case Break():
                 self.broke_at = self.left_at = entry.step
@@ -387,6 +390,7 @@ class History:
                 self.may_lack_commits = True
             case Fork():
                 self.forks.append(entry)
+                self.marked = {}
                 self.matching.note_match(entry.step)
                 self.shared_folders, self.proven_folder = [], ""
                 self._clean_halt = self.finished_at = self.failed_pass = None

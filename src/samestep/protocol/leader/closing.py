@@ -42,7 +42,8 @@ def close_step(
         return None  # The tally still holds the votes that closed the job.
     if tally.pieces or directive.action is Action.RUN:
         shards.require_cut(history, tally.pieces.sharding if tally.pieces else None)
-    if mismatch := state_mismatch(history, term.recorded_state(step), tally):
+    known = term.recorded_state(step) or history.marked.get(step)
+    if mismatch := state_mismatch(history, known, tally):
         raise proofs.refuted(history, step, mismatch, term.member_heartbeats)
     stopping.require_proof(step)
     is_owed = step - 1 in history.matching.owed and term.recorded_state(step) is not None

@@ -15,15 +15,15 @@ from samestep.core.messages.agents import (
 )
 from samestep.protocol.agreement import Agreement
 from samestep.protocol.layout import among_contributors, may_leave_one, vote_heads
-from samestep.protocol.leader import carried, departures, entering, proofs, shards
+from samestep.protocol.leader import carried, departures, entering, proofs, shards, survivor
 from samestep.protocol.leader.closing import REPLAYED, close_step
+from samestep.protocol.leader.commits import state_check
 from samestep.protocol.leader.cover import Cover
 from samestep.protocol.leader.cover_review import CoverReview
 from samestep.protocol.leader.monitor import Monitor
 from samestep.protocol.leader.recovery import ends_unmatched, reason_to_go_back
 from samestep.protocol.leader.roll_call import EndOfView
 from samestep.protocol.leader.stopping import Stopping
-from samestep.protocol.leader.survivor import STOP_STEPS
 from samestep.protocol.leader.term import Term
 from samestep.protocol.tally import Tally
 
@@ -38,7 +38,7 @@ class Running:
         self._told_at: int | None = None  # The first step that began after it knew of those.
         self._tally = Tally(view.number, view.start)
         self._witness: int | None = None
-        self._hashes = False
+        self._hashes = self._marks = False
         self._parting: EndOfView | None = None  # It waits until the ranks have compared states.
         # A machine that may be left alone needs a checkpoint, from which its passes can be matched.
         self._may_leave_one = may_leave_one(view)
@@ -128,7 +128,7 @@ class Running:
         if self._may_admit and not monitor.fault:
             return self._admit()
         if review:
-            if term.stop_requested and self._view.ahead - term.directive.step > STOP_STEPS:
+            if term.stop_requested and self._view.ahead - term.directive.step > survivor.STOP_STEPS:
                 return EndOfView("the job stops before its replay has ended", planned=True)
             if not monitor.fault and (end := self._review.follower_needed()):
                 return end
@@ -153,6 +153,8 @@ class Running:
             slots = term.directive.slots
             if term.directive.action is Action.RUN and not self._tally.holds_each_once(slots):
                 return EndOfView(f"a slot of step {self._tally.step} was not computed exactly once")
+            if self._marks and survivor.moves_mark(term, self._tally):
+                return Matched(self._tally.step, state_check(self._tally, term.history))
             self._tally.checked &= not self._cover.owes_passes
             testing = term.directive.step == self._self_test_step and not term.stop_requested
             late = self._cover.following if self._cover.owes_passes else ()
@@ -253,7 +255,7 @@ class Running:
         term, step, machines = self._term, self._tally.step, self._view.machines
         is_matched = term.history.is_matched(step, self._tally.admitted_at.values())
         if is_matched and term.history.matching.upto < step:
-            return Matched(step)
+            return Matched(step, state_check(self._tally, term.history))
         if not end.has_notice:
             term.roster.replace_slow([x for x in machines if x.id in end.leaving], machines)
         term.unbegun = step
@@ -403,6 +405,7 @@ class Running:
         self._nears_stop = term.stop_requested or step + 1 == until
         self._tally = Tally(self._view.number, step)
         self._opened_serial, self._opened_at = term.directive.serial + 1, term.port.now()
+        self._marks = not self._view.shards and survivor.has_unmarked(term, self._cover.following)
         self._counts = entering.counts(term, self._cover, self._view, step)
         self._review, self._witness = CoverReview(term, self._cover), None
         if self._cover.must_prove(step) if term.balances else self._untested:
@@ -460,6 +463,8 @@ class Running:
             routing=replace(routing, trial=None) if cover.following else routing,
             check=policy.keeps(step)
             or self._nears_stop
+            or self._marks
+            or step in history.marked
             or action is Action.CLOSE
             or matched < ahead <= step
             or (step == self._self_test_step and (not term.balances or may_leave_one(self._view)))

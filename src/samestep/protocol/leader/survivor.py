@@ -83,6 +83,22 @@ def _behind(heartbeat: Heartbeat, step: int) -> Heartbeat:
     return replace(heartbeat, holds=heartbeat.step if replays else None)
 
 
+def has_unmarked(term: Term, following: Iterable[int]) -> bool:
+    """Whether a follower's state is later than the mark, so that its passes would match none.
+
+    No state is recorded while it follows. The others then compare theirs only to move the mark.
+    """
+    upto, heard = term.history.matching.upto, map(term.roster.heartbeats.get, following)
+    return any(each.activity.joining or (each.loop.since or 0) > upto for each in heard if each)
+
+
+def moves_mark(term: Term, tally: Tally) -> bool:
+    history = term.history
+    is_new = history.matching.upto < tally.step == history.cursor and not history.matching.owed
+    is_agreed = tally.checked and not tally.dispute and term.recorded_state(tally.step) is None
+    return is_new and is_agreed and history.is_matched(tally.step, tally.admitted_at.values())
+
+
 def should_wait(term: Term, tally: Tally, state: StateCheck | None) -> bool:
     """Whether the view is to end before this step is committed, so that the survivor can wait."""
     is_possible = term.sharing is Sharing.WORKS and term.matches_at != tally.step
