@@ -307,3 +307,8 @@ The expected failure for `tar -A` now has its bug's name as its reason. No asser
 | `test_a_launch_that_is_older_than_a_stop_does_not_resume_the_job` | It waited for the late host's agent to start. It now asserts that none starts | The launcher still calls meanwhile, and the exit codes and the halt are checked as before |
 
 `test_a_lost_piece_comes_back_from_a_checkpoint` pinned a replay from step 3 beside a checkpoint of step 6. That was [a bug](long-steps.md), and it now requires exactly step 6.
+
+## A swap's view may go back before the pass that it ends
+
+The referee required that such a view reports the pass as lost. In seed 1048 of `departures` a swap and a notice meet under `--recover origin`, and the view starts before that pass, so it runs again.
+The check now allows that case alone, as invariant 10 does.

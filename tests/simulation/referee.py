@@ -192,7 +192,8 @@ class Referee:
             if agent.machine in set(self.history.view.machines) - set(view.machines):
                 workers = agent.member.context.local_workers.all
                 lost = any(x.in_pass and x.rank not in view.cut_short for x in workers)
-                require(not lost, f"a swap ended a pass on {agent.address}")
+                runs_again = view.start < agent.member.context.step
+                require(not lost or runs_again, f"a swap ended a pass on {agent.address}")
 
     def _halted(self, halt):
         if halt.code is Exit.FAILED:
