@@ -62,3 +62,8 @@ state and 72 slots each do a machine's work of the target: nine slots, 3 GiB of 
 
 **The next question.** Do [the changes that followed](fresh-pages.md) hold there, in time and in memory? Two such groups run side by side, one with torch's huge pages.
 Then 15 and 21 machines run the whole target with checkpoints, since those sizes leave the least memory to spare.
+
+## The release's runs
+
+**The questions.** How many steps does the target make in a bad hour on 32 machines, with nobody stepping in? Does a fixed pool of 32 others get the same digests, and how fast?
+The seed is 6, the first at which the pool is either empty or has the 15 machines that the state needs. The wide target runs once beside them, on 64 machines.

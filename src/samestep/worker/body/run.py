@@ -423,7 +423,8 @@ class BodyRun:
         session, number = self._session, self._number
 
         def send(span: Span, data: Bytes) -> None:
-            session.queue(Contribution(number, spec, span, listing), data)
+            sent = data if spec.piece is None else memory.as_gift(data)
+            session.queue(Contribution(number, spec, span, listing), sent)
 
         return send
 
