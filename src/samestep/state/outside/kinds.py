@@ -42,9 +42,10 @@ def is_own_code(value: Any) -> bool:
 
 def attributes_of(value: Any) -> dict[str, Any]:
     """What the object itself holds, in its `__dict__` or its slots."""
-    found: dict[str, Any] = {}
-    with suppress(AttributeError):
-        found = object.__getattribute__(value, "__dict__")
+    try:
+        found: dict[str, Any] = object.__getattribute__(value, "__dict__")
+    except AttributeError:
+        found = {}
     for base in type(value).__mro__:
         for name, slot in vars(base).items() if "__slots__" in vars(base) else ():
             with suppress(AttributeError):
