@@ -337,3 +337,39 @@ fault can strike, for 30 ms an hour.
 We first blamed that search. Under our stamps it took 5 ms and not 2, and looked like the
 whole cause. But the stamping module counted as the program's own code, so the search began at its frame, and
 walked the script's syntax tree.
+
+## What the glance costs
+
+After the fixes for [keepers](keepers.md), libraries' data, whole digests and the first state in `join`, efea05b5 and 90a4e18d took turns on an idle
+virtual machine of 32 cores. These are all the runs.
+
+| | efea05b5 | 90a4e18d |
+| --- | --- | --- |
+| 4 KiB from 8 workers, p50 in ms | 4.45, 4.06, 4.71 | 5.95, 4.42, 5.78 |
+| 64 MiB | 16.5, 15.4, 16.8 | 18.2, 16.3, 17.4 |
+| To a NumPy job's first step, s | 1.61, 1.41, 1.43 | 1.47, 1.38, 1.51 |
+| The gap after one of 4 workers is killed, s | 0.37, 0.24, 0.24 | 0.30, 0.23, 0.27 |
+| The GPT under `train`, ms | 303, 320, 351 | 278, 344, 446 |
+
+Only the short steps lost in every pair, by about a millisecond. In a py-spy profile at 4 KiB, `Glance.sees_news` had 1,615 of the workers' 4,921 busy samples.
+It runs at every check of the state, and so at every step of a small one, between the result and the vote. Two costs were needless:
+
+- Its keys were pairs of a code object and a name. Python does not cache a code object's hash, and a script's covers all of its functions. That was about 470 samples.
+- Each `id` calls the audit hook of `start/files.py`, which is Python code. That was about 250. `object.__hash__` tells objects apart as well.
+
+| 4 KiB, p50 in ms, six runs in turn | | Median |
+| --- | --- | --- |
+| efea05b5 | 4.39, 4.36, 3.60, 4.73, 3.57, 3.90 | 4.13 |
+| The glance as it was | 5.06, 4.60, 4.94, 5.21, 4.36, 4.56 | 4.77 |
+| **Without those two costs, which was kept** | 4.76, 4.18, 4.17, 4.31, 4.99, 3.72 | 4.25 |
+| Also with short cuts for functions, classes and modules | 4.30, 4.90, 5.13, 4.62, 5.05, 3.89 | 4.76 |
+| No glance, which gives wrong answers | 3.73, 3.71, 3.99, 4.78, 4.22, 3.48 | 3.86 |
+
+So the glance is all of the loss. The kept version won five pairs of six, but the ranges overlap, and the fourth row shows how large the noise is: alone and warm, at its best of 200, a glance at a like script
+took 379 microseconds before, 264 as kept, and 242 with the short cuts. A `try` in place of `suppress` in `attributes_of` took another 20 off each, and all rows but the first have it.
+
+Two larger gains were left, since each would see less or later. Most of the values are attributes of libraries' modules, but a program may set one of those. And a glance after the vote
+would cost no time, but would report a change one step later.
+
+The same profiles show no other large and safe gain. A tiny torch model's worker spends a ninth of its time on the state's digest, and nothing else of ours has as much. Of 8,461 samples of the GPT under `train`, with 4 workers on a busy host,
+comparing the weights had 354, copying them back 297, copying the gradients 314, the search for NaN 225 and the division 217. Each is one pass over memory, so only fusing or dropping passes would gain, and that was not tried.
