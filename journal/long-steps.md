@@ -26,6 +26,20 @@ These were found by reading the code for a bad hour, and the real run did not me
 
 **Our wrong guess** was that the donors missed the deadline. They wait for room, and so are never blamed. The logs show all 15 computing from the 50th second on.
 
+## What a resting donor gains
+
+`experiments/long_steps.py` runs the large target's program with 20 million parameters, on links of 200 Mbit/s and six cores of a busy host. A usual step takes about 9 s, and a copy
+of the weights 1.6 s. At the target that copy is a far larger part of a step. The versions ran in turn.
+
+| The step in which | Before, s | After, s |
+| --- | --- | --- |
+| 2 machines enter beside 6 | 10.9, 10.7, 10.4 | 11.5, 11.2, 10.9 |
+| They get their pieces | 14.5, 13.0, 14.1 | 12.9, 12.4, 13.2 |
+| 3 enter beside 15, with 136 slots. One run, with equal digests | 11.2 | 9.0 |
+
+So with five others, resting loses a little. In an earlier pair on 15 machines we did not note when they entered, and the longest steps were 10.6 and 10.3 s. So the gain there is not well shown.
+The old version missed no deadline in the runs whose faults we listed, so only the simulator shows that mend. After a notice to all, both replayed one step. The other changes were not timed.
+
 ## Options that lost
 
 | Option | Why not |
