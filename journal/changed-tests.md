@@ -312,3 +312,17 @@ The expected failure for `tar -A` now has its bug's name as its reason. No asser
 
 The referee required that such a view reports the pass as lost. In seed 1048 of `departures` a swap and a notice meet under `--recover origin`, and the view starts before that pass, so it runs again.
 The check now allows that case alone, as invariant 10 does.
+
+## A reading of the changes after efea05b5
+
+It was independent of each of these. It does not cover "Five looser checks, made exact".
+
+| Change | Verdict |
+| --- | --- |
+| `test_a_first_step_that_is_only_shown_costs_a_finished_job_no_replay`, `test_other_first_weights_do_no_harm_to_an_ordinary_preamble` | **Looser.** Each hid [a fork that is now stopped](bugs/first-step-stops-a-fork.md), which has its expected failure |
+| `test_a_copy_of_first_weights_that_a_new_worker_cannot_build_is_the_jobs` | Stricter |
+| `test_a_program_that_begins_no_loop_is_refused`, `test_only_the_last_weights_are_exported` | As strict. The finished job must now export the last weights |
+| The five rows of "Every rank is a keeper" | As strict for results. The old checks stay under `--recover lossy`, and the default must give the right data. By default a list on every rank now costs a replay, as intended |
+| `test_a_launch_that_is_older_than_a_stop_does_not_resume_the_job` | As strict for the outcome. It no longer has a late agent call, since none starts |
+| `test_a_lost_piece_comes_back_from_a_checkpoint`, `test_what_shows_before_a_machine_has_a_place_costs_no_view` | Stricter |
+| The referee's swap, and `--trust` in `upgrade.py` | Sound. Only a pass that the view runs again is excused, and the same digests are compared |
