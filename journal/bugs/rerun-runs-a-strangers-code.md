@@ -8,4 +8,4 @@
 
 **Fix.** [Notes in the user's home, and `--trust`](../trusting-a-folder.md).
 
-**Tests.** `tests/postmortem/test_foreign_folders.py`.
+**Tests.** `tests/postmortem/test_trusted_folders.py`.
