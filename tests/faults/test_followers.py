@@ -19,8 +19,19 @@ PROGRAM = {"balance": True, "slots": 12, "steps": STEPS, "slot_ms": 5}
 PATIENT = {"workers": 2, "machine_timeout": 600, "deadline": 600}
 
 
-def balancing(make, *, program=None, **options):
-    return make(program=PROGRAM | (program or {}), **PATIENT | options)
+class EvenCounts(Cluster):
+    """A machine that seems slow keeps its slots, so each worker of a contributor has a part."""
+
+    hook = """
+import sys
+if "coordinator" in sys.argv:
+    from samestep.protocol.leader.pace import Pace
+    Pace._rebalance = lambda *_: None
+"""
+
+
+def balancing(make, kind=Cluster, *, program=None, **options):
+    return make(kind, program=PROGRAM | (program or {}), **PATIENT | options)
 
 
 def goes_on_to(job, step):
@@ -87,7 +98,7 @@ def test_a_follower_does_in_its_passes_what_the_others_did(make, habit):
 
 @slow
 def test_a_body_that_fails_without_a_part_makes_the_job_wait_instead(make, fault_free):
-    job = balancing(make, program={"needs_parts": True})
+    job = balancing(make, EvenCounts, program={"needs_parts": True})
     trap = job.hold("committed", STRUCK, 3)
     later = [job.trap("committed", STEPS - 10, rank) for rank in (0, 1, 4, 5)]
     goes_on_to(job, STRUCK + 3)
@@ -370,10 +381,15 @@ def test_under_train(make, trained, point, fault):
 def test_under_train_a_donor_a_newcomer_or_a_stand_in_dies(make, trained, point, victim):
     job = balancing(make, program={"slot_ms": 50})
     job.script = HERE / "training_program.py"
+    later = [job.trap("committed", STRUCK + 5, rank) for rank in (0, 1, 4, 5)]
     trap = job.hold("computing", STRUCK, 2)
     ranks = {"donating": (0, 1, 4, 5), "computing": (0,)}.get(point, (2,))
     held = [job.trap(point, STRUCK + 2 if point == "computing" else 0, rank) for rank in ranks]
     job.restart(job.parent_of(trap.pid))
+    # Or the others might finish while the new machine is still loading torch.
+    job.until(lambda: any(x.pid for x in held) or len(job.passed("starting")) >= 8)
+    for each in later:
+        each.release()
     pid = job.until(lambda: next((each.pid for each in held if each.pid), None))
     job.kill(pid) if victim == "worker" else job.restart(job.parent_of(pid))
     for each in held:

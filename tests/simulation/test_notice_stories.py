@@ -153,3 +153,17 @@ def test_a_pool_that_has_taken_a_machine_in_needs_no_self_test(begin, has_grown)
     add(job, 3)
     comes_to(job, history.cursor + 4)
     assert any("self-test" in each.reason for each in history.recent_views) != has_grown
+
+
+@pytest.mark.xfail(reason="followers-put-checkpoints-off", strict=True, raises=LookupError)
+@pytest.mark.parametrize("begin", [Job], indirect=True)
+def test_a_checkpoint_does_not_wait_for_a_follower_that_keeps_up(begin):
+    job = begin(first=2, machines=3, balance=True, compute_s=0.5)
+    history, [new] = job.referee.history, add(job, 1)
+    with patch.object(Cover, "_caught_up", lambda *_: False):
+        assert job.world.run(100, lambda: new.member.context.local_workers.have_state)
+        comes_to(job, due := history.cursor + 1)
+        schedule_of(job).hasten()
+        comes_to(job, due + 7)
+    if max(history.checkpoints) < due:
+        raise LookupError("no checkpoint was made in seven steps")
