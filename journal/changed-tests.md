@@ -326,3 +326,12 @@ It was independent of each of these. It does not cover "Five looser checks, made
 | `test_a_launch_that_is_older_than_a_stop_does_not_resume_the_job` | As strict for the outcome. It no longer has a late agent call, since none starts |
 | `test_a_lost_piece_comes_back_from_a_checkpoint`, `test_what_shows_before_a_machine_has_a_place_costs_no_view` | Stricter |
 | The referee's swap, and `--trust` in `upgrade.py` | Sound. Only a pass that the view runs again is excused, and the same digests are compared |
+
+## Two tests of followers depended on timing
+
+Each failed once at a load of 60. No assertion changed.
+
+| Test | What happened | Change |
+| --- | --- | --- |
+| `test_a_body_that_fails_without_a_part_makes_the_job_wait_instead` | A machine seemed slow and lost slots, so a worker that was not following had no part | Its leader keeps the counts even |
+| `test_under_train_a_donor_a_newcomer_or_a_stand_in_dies` | The job ran its last step before the new machine had entered, so no trap sprang | The others wait five steps on, until the new workers have started or a trap has sprung |
