@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import os
 import random
 import shutil
 import subprocess
@@ -25,7 +26,9 @@ from .workload import Spec
 WORKER = Path(__file__).with_name("pool_worker.py")
 KEEP_EVERY, NAME_EVERY = 31, 23
 IN_THE_PROGRAM = "same-record", "other-sums", "lost-piece", "second-update", "fewer-copies"
-PLANTS = *IN_THE_PROGRAM, "no-notice", "all-lost", "roll-back"
+IN_THE_PROGRAM += ("own-first",)
+PLANTS = *IN_THE_PROGRAM, "no-notice", "all-lost", "roll-back", "no-keepers"
+LARGE = 83  # The scale at which the weights take 65 MiB.
 
 
 def parse_arguments():
@@ -33,6 +36,9 @@ def parse_arguments():
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--seconds", type=float, default=60, help="how long changes keep coming")
     parser.add_argument("--dir", type=Path, help="a new folder, to keep the logs and records in")
+    parser.add_argument("--large", action="store_true", help="65 MiB of weights, in 8 GB of memory")
+    parser.add_argument("--keepers", action="store_true", help="three ranks carry their own data")
+    parser.add_argument("--unseeded", action="store_true", help="later workers build other weights")
     parser.add_argument("--plant", choices=PLANTS, help="a fault that the check must notice")
     parser.add_argument(
         "--only",
@@ -49,12 +55,15 @@ def draw(args, rng):
     spec = Spec(args.seed, rng.choice([13, 16, 24]), 0, ballast=1, name_every=NAME_EVERY)
     rounds = sharded and rng.random() < 0.5
     spec = msgspec.structs.replace(spec, balance=balance, copies=copies, round_sums=rounds)
+    spec = msgspec.structs.replace(spec, keepers=3 * args.keepers)
+    spec = msgspec.structs.replace(spec, scale=LARGE, slots=13) if args.large else spec
     timeout = 600 if args.only == "notices" else 4
     # One coordinator, apart, is never deposed for being slow.
     apart = 1 if args.only == "notices" else 3 * apart
     options = ["--deadline", max(timeout, 15), "--machine-timeout", timeout]
     options += ["--checkpoint-every", rng.choice([0.3, 2, 10]), "--keep-every", KEEP_EVERY]
-    mib = (7 if balance else 9) * (sharded and rng.random() < 0.7)
+    options += ["--recover", "lossy"] * (args.plant == "no-keepers")
+    mib = (7 if balance else 9) * spec.scale * (sharded and rng.random() < 0.7)
     shape = {"least": 3, "most": rng.choice([4, 5, 6]), "zones": rng.random() < 0.5}
     return spec, timeout, shape | {"apart": apart, "options": options, "mib": mib}
 
@@ -63,9 +72,11 @@ def torment(pool, churn, args, rng):
     for node in pool.coordinators:
         pool.start_coordinator(node)
     churn.settle()
+    os.environ["HAS_BEGUN"] = "1"  # On machines that come later, even rank 0 is unseeded.
     deadline = time.monotonic() + args.seconds
     turns = {"storms": ["storm"], "notices": ["notice"]}.get(args.only)
-    turns = ["loss" if args.plant == "all-lost" else "notice"] if args.plant else turns
+    turns = ["notice"] if args.plant else turns
+    turns = ["loss"] if args.plant in ("all-lost", "no-keepers") else turns
     if args.plant == "roll-back":
         return roll_back(pool, churn)
     while True:
@@ -133,6 +144,7 @@ def record_kept(pool, spec, steps):
 def record_twin(pool):
     """One machine without faults must give the same digest."""
     twin = pool.folder / "twin"
+    del os.environ["HAS_BEGUN"]
     program = [*pool.program, "--records", pool.folder / "twin-records", "--slot-s", 0]
     pool.must("run", "--dir", twin, "--coordinators", 1, *program)
     for folder, role in (twin, "twin"), (pool.shared, "pool"):
@@ -151,7 +163,7 @@ def main():
     print(f"seed {args.seed} in {folder}: {spec}, {shape}")
     pool = Pool(folder, **shape)
     pool.program = [WORKER, "--records", pool.records, "--traps", pool.traps, "--slot-s", 0.08]
-    pool.program += ["--spec", msgspec.json.encode(spec).decode()]
+    pool.program += ["--spec", msgspec.json.encode(spec).decode()] + ["--unseeded"] * args.unseeded
     pool.program += ["--plant", args.plant] * (args.plant in IN_THE_PROGRAM)
     copies = spec.copies - (args.plant == "fewer-copies")
     churn, finished = Churn(pool, rng, copies, timeout, args.plant), False

@@ -41,6 +41,7 @@ def verdicts(files, *, finished=True):
         *check.check_replayed_passes(history, 0),
         *check.check_passes(history, spec),
         *check_spells(history, spec),
+        *check_outside_the_state(history, steps),
     ]
 
 
@@ -71,6 +72,16 @@ def check_pieces(number, serial, events, spec):
         yield "pieces", f"step {number} left out some of {missed}"
 
 
+def check_outside_the_state(history, steps):
+    for who, event in history.of(records.Joined):
+        if event.state != steps[0].state_before:
+            yield "first", f"{who} came out of join with another state than the job's first"
+    for who, event in history.of(records.Carried):
+        totals = [int(step.value) + event.rank for step in steps[: event.step + 1]]
+        if event.value != fingerprint(totals):
+            yield "carried", f"step {event.step}, {who}: rank {event.rank} has other data"
+
+
 def with_a_majority(history):
     """The record, less the spells in which a pool's own coordinators may have been formed anew."""
     spells = [event for _, event in history.of(Spell) if event.kind == "no majority"]
@@ -88,9 +99,10 @@ def within(event, spell):
 def check_spells(history, spec):
     for _, spell in history.of(Spell):
         during = f"during the {spell.kind} at {spell.began:.1f}"
-        if spell.kind in SMOOTH and (steps := retried(history, spell)):
+        free = not spec.keepers  # Any change may move a keeper's rank, which costs a replay.
+        if free and spell.kind in SMOOTH and (steps := retried(history, spell)):
             yield "smooth", f"steps {steps} were begun twice {during}"
-        if spell.kind in NO_REPLAY and (steps := replayed(history, spell)):
+        if free and spell.kind in NO_REPLAY and (steps := replayed(history, spell)):
             yield "no replay", f"steps {steps} were replayed {during}"
         if spell.kind in NO_REPLAY and spec.copies:
             copies, due = fewest_copies(history, spell), min(spec.copies, spell.machines)

@@ -129,6 +129,9 @@ class Churn:
         self.note("loss", f"{'a machine' if way == 'trap' else machine} by {way}")
         if self.plant == "all-lost":
             self._kill(before)
+        elif self.plant == "no-keepers":
+            (pid,) = (worker["pid"] for worker in pool.latest["workers"] if worker["rank"] == 1)
+            send([p for m in before for p in m.family() if p.pid == pid], signal.SIGKILL)
         elif way == "trap":
             self._set_trap("Updated" if self.copies else "Returning", "machine")
             pool.wait("the trap", lambda _: pool.live != before)

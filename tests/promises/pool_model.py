@@ -42,10 +42,17 @@ def noise():
     return (rng.standard_normal(1 << 18) * 2.0 ** rng.integers(-6, 3, 1 << 18)).astype(np.float32)
 
 
-def initial_weights():
+def layout(scale):
     return {
-        name: noise()[: np.prod(shape)].astype(dtype).reshape(shape)
+        name: (dtype, (shape[0] * scale,) if len(shape) == 1 else shape)
         for name, (dtype, shape) in TENSORS.items()
+    }
+
+
+def initial_weights(scale):
+    return {
+        name: np.resize(noise()[:-1].astype(dtype), shape).copy()  # No two pieces are alike.
+        for name, (dtype, shape) in layout(scale).items()
     }
 
 
@@ -54,10 +61,10 @@ def first(weights):
     return {"master": weights.astype(np.float32), "moment": zeros, "updates": zeros.astype("u1")}
 
 
-def gradients(seen, step, slot, ids):
+def gradients(seen, step, slot, ids, scale):
     """(name, start, values) for each window. `seen` is the fingerprint of all the weights."""
     rng = random.Random(f"{seen} {step} {slot} {ids}")
-    for name, (dtype, shape) in TENSORS.items():
+    for name, (dtype, shape) in layout(scale).items():
         start, stop = 0, int(np.prod(shape))
         if not ids or (name == "frozen" and step < THAWS_AT):
             continue
@@ -66,15 +73,16 @@ def gradients(seen, step, slot, ids):
                 continue
             start, stop = sorted(rng.sample(range(stop), 2))
         values = noise()[rng.randrange(100_000) :][: stop - start].astype(dtype)
+        values = np.resize(values, stop - start)
         middle = rng.randrange(1, len(values)) if name == "large" else 0
         yield name, start + middle, values[middle:]
         if middle:
             yield name, start, values[:middle]
 
 
-def dense(windows):
+def dense(windows, scale):
     """Every tensor's gradient, with zeros for what was left out."""
-    full = {name: np.zeros(shape, dtype) for name, (dtype, shape) in TENSORS.items()}
+    full = {name: np.zeros(shape, dtype) for name, (dtype, shape) in layout(scale).items()}
     for name, start, values in windows:
         full[name].reshape(-1)[start : start + len(values)] = values
     return full
@@ -112,17 +120,18 @@ def everything(tensors):
 def run(spec, steps):
     data = samestep.Manifest.from_counts([workload.RECORDS])
     order = samestep.Order(data, seed=spec.seed, global_batch=BATCH)
-    tensors = {name: {"weights": x} | first(x) for name, x in initial_weights().items()}
+    tensors = {name: {"weights": x} | first(x) for name, x in initial_weights(spec.scale).items()}
     consumed = 0
     for step in range(steps):
         epoch, position = divmod(consumed, workload.RECORDS)
         consumed += (size := min(BATCH, workload.RECORDS - position))
         ids = reference.cut(order.ids(step, 0, 1), spec.slots)
         seen = fingerprint({name: held["weights"] for name, held in tensors.items()})
-        windows = [list(gradients(seen, step, slot, ids[slot])) for slot in range(spec.slots)]
+        windows = [list(gradients(seen, step, slot, x, spec.scale)) for slot, x in enumerate(ids)]
         given = {name for slot in windows for name, _, _ in slot} if spec.copies else TENSORS
-        leaves, before = list(map(dense, windows)), tensors
+        leaves, before = [dense(slot, spec.scale) for slot in windows], tensors
         sums = {name: add([leaf[name] for leaf in leaves], spec.round_sums) for name in given}
+        del windows, leaves  # With a large model, each takes a gigabyte.
         tensors = {name: {k: x.copy() for k, x in held.items()} for name, held in before.items()}
         for name, total in sums.items():
             update(name, tensors[name]["weights"], total, tensors[name])

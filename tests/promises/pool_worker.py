@@ -26,10 +26,14 @@ parser.add_argument("--spec", type=lambda text: msgspec.json.decode(text, type=w
 parser.add_argument("--steps", type=int, default=0, help="default: until it is stopped")
 parser.add_argument("--traps", type=Path, required=True)
 parser.add_argument("--slot-s", type=float, default=0, help="how long a slot sleeps")
+parser.add_argument("--unseeded", action="store_true", help="later workers build other weights")
 parser.add_argument("--plant", help="a fault that the check must notice")
 args = parser.parse_args()
 spec, record = args.spec, with_traps(records.Recorder(args.records, "worker"), args.traps)
-weights = model.initial_weights()
+weights = model.initial_weights(spec.scale)
+if args.unseeded and (os.environ["RANK"] != "0" or "HAS_BEGUN" in os.environ):
+    weights["plain"] += np.float32(os.getpid())
+built = fingerprint(weights)
 if spec.copies:
     rounds = spec.round_sums != (args.plant == "other-sums")
     copies = spec.copies - (args.plant == "fewer-copies")
@@ -69,14 +73,14 @@ def body(step):
             ids[0] = ids[1]
         record(records.Read(step.number, part.slot, ids, ids, part.seed))
         time.sleep(args.slot_s)
-        windows = model.gradients(seen, step.number, part.slot, ids)
+        windows = model.gradients(seen, step.number, part.slot, ids, spec.scale)
         part.contribute("ids", np.array(sum(ids)))
         if spec.copies:
             for name, start, values in windows:
                 held.contribute(part, name, values, start=start)
             held.finish(part)
         else:
-            for name, values in model.dense(windows).items():
+            for name, values in model.dense(windows, spec.scale).items():
                 part.contribute(name, values)
     place = step.slots, step.rank, step.world_size, slots
     record(records.Began(step.number, step.epoch, *place, step.replayed, seen))
@@ -103,11 +107,16 @@ with samestep.join(
     slots=spec.slots,
     balance=spec.balance,
 ) as job:
+    record(records.Joined(built if args.plant == "own-first" else fingerprint(weights)))
+    totals = []
     for step, (seen, total, sums) in job.steps(body):
         facts = step.replayed, seen, str(total), [random.random()], step.rank
         record(records.Yielded(step.number, step.slots, *facts))
         for name, value in sums.items():
             model.update(name, weights[name], value, held[name])
+        if job.rank < spec.keepers:
+            totals.append(total + job.rank)
+            record(records.Carried(step.number, job.rank, fingerprint(totals)))
         if name := spec.name_after(step.number):
             job.checkpoint(name)
         record(records.Passed(step.number))

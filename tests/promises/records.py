@@ -26,6 +26,20 @@ class Joining(Event):
     steps: int  # Where the job must end, by its limit or by `break`.
 
 
+class Joined(Event):
+    """The code between `join` and the loop saw this state."""
+
+    state: str
+
+
+class Carried(Event):
+    """After this step's pass, the rank had this outside `state`."""
+
+    step: int
+    rank: int
+    value: str
+
+
 class Began(Event):
     """The body was called, as the worker's own rank or, to prove a restore, as another."""
 
@@ -183,9 +197,9 @@ class Spell(Event):
 
 
 _InBody = Entered | Began | Read | Sent | Got | Normed | Returning | Updated
-_InLoop = Yielded | Evaluated | Passed | Breaking
+_InLoop = Yielded | Evaluated | Carried | Passed | Breaking
 _FromOutside = Answered | Listed | Twin | Loaded | Destroyed | Fault | Spell
-_decoder = msgspec.json.Decoder(Joining | _InBody | _InLoop | Ended | _FromOutside)
+_decoder = msgspec.json.Decoder(Joining | Joined | _InBody | _InLoop | Ended | _FromOutside)
 
 
 class Recorder:

@@ -10,11 +10,13 @@ from concurrent.futures import ThreadPoolExecutor
 from tempfile import TemporaryDirectory
 
 POOLS = 12  # Seeds in a row, which are every kind of pool.
+PROGRAMS = "", "--unseeded", "--keepers", "", "--unseeded"  # By seed, in turn.
 FIXED = "", "--followers", "--replace", "--mix layers"
 # By fault, the rule that it must break.
 PLANTS = {"same-record": "once", "other-sums": "sums", "lost-piece": "pieces"}
 PLANTS |= {"second-update": "pieces", "no-notice": "smooth", "all-lost": "no replay"}
 PLANTS |= {"fewer-copies": "copies", "roll-back": "not lost"}
+PLANTS |= {"own-first --unseeded": "first", "no-keepers --keepers": "carried"}
 
 
 def run(line):
@@ -46,7 +48,8 @@ def main():
     parser.add_argument("--plants", action="store_true", help="instead, see planted faults fail")
     args = parser.parse_args()
     lines = [
-        f"tests.promises.pool --seed {args.seed + n} --seconds {args.seconds}" for n in range(POOLS)
+        f"tests.promises.pool --seed {seed} --seconds {args.seconds} {PROGRAMS[seed % 5]}"
+        for seed in range(args.seed, args.seed + POOLS)
     ]
     lines += [
         f"tests.promises --seed {args.seed + n} --seconds {args.seconds // 2} {kind}"

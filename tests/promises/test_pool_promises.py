@@ -69,6 +69,8 @@ def test_a_notice_costs_no_retry_and_a_falsified_record_is_noticed(tmp_path):
             "not lost",
             falsified(files, Answered, lambda e: replace(e, asked=2e9, committed_steps=1)),
         ),
+        ("first", changed(files, records.Joined, state="0")),
+        ("carried", files | {"keeper": [records.Carried(1, 0, records.fingerprint([0]))]}),
         ("copies", changed(files, Updated, machine="one")),
         ("smooth", twice(files)),
         ("smooth", with_proofs(files)),

@@ -35,6 +35,8 @@ class Spec(msgspec.Struct, frozen=True):
     origin: bool = False  # The job runs under `--recover origin`.
     copies: int = 0  # Of each piece of a pool's state, or 0 if that is not sharded.
     round_sums: bool = False
+    scale: int = 1  # A factor on the lengths of a pool's flat tensors.
+    keepers: int = 0  # How many of a pool's first ranks carry data of their own outside `state`.
 
     def evaluates_after(self, step):
         return step % (300 if self.mix == "brief" else 6) == 0
