@@ -36,7 +36,6 @@ _SET_BUGS = {
 _CHURN_BUGS = {  # Each is named by the violation that it must cause.
     r"has only \d copies": (mending._Mending.add_copies, "len(each) < self._copies", "not each"),
     "stale or updated twice": (Pieces.move_to, "step, {}, {}", "step, self.held, {}"),
-    "more pieces than it has room for": (shards.placed, " | left.get(x, set())", ""),
     "a needless replay": (shards._stock, "set(each.pieces)", "set(each.pieces[1:])"),
 }
 _CAUGHT_BY_STORIES = {

@@ -1,6 +1,7 @@
 """What a change of machines costs a sharded pool whose steps outlast the default deadline."""
 
 from functools import partial
+from itertools import product
 from unittest.mock import patch
 
 import pytest
@@ -8,12 +9,14 @@ from msgspec.structs import replace
 
 from samestep.core.entries import Footprint, Policy, StateSource
 from samestep.core.messages.shards import Declared
+from samestep.protocol.leader import shards
 from samestep.protocol.member.shards.pieces import Pieces
 
 from .churn import ChurnAgent
 from .departures import give_notice
+from .planted import plant
 from .shards import LENGTHS, ShardDisk, ShardedJob, with_pieces
-from .world import World
+from .world import Violation, World
 
 pytestmark = pytest.mark.slow
 GRADIENT = 4 * sum(LENGTHS)
@@ -247,3 +250,27 @@ def test_a_piece_that_comes_during_a_roll_call_takes_no_unplanned_room():
     job.take(1)[0].die()
     with patch.object(Pieces, "begin_view", begin_view):
         job.reach(2)  # Each vote is checked against the plan.
+
+
+def test_such_a_piece_is_noticed_if_it_is_kept():
+    bug = plant(Pieces._drop_unplanned, "del self.held[piece]", "pass")
+    with bug, pytest.raises(Violation, match="more pieces than it has room for"):
+        test_a_piece_that_comes_during_a_roll_call_takes_no_unplanned_room()
+
+
+def test_pieces_that_came_before_the_roll_call_have_room_and_stay():
+    def fewest_kept():
+        job = Pool(8, 8)
+        job.compute_s = 1
+        job.reach(1)
+        job.world.run(0.5)
+        stocks = [each.member.context.pieces.held for each in job.agents()]
+        for ours, theirs in product(stocks, stocks):
+            ours.update(theirs)
+        job.take(1)[0].die()
+        job.reach(2)
+        return min(len(held) for (_, step, _), held in job.referee.holdings.items() if step == 1)
+
+    assert fewest_kept() == len(LENGTHS)
+    with plant(shards.placed, " | left.get(x, set())", ""):
+        assert fewest_kept() < len(LENGTHS)
