@@ -458,6 +458,11 @@ TORCH = {
         "sgd.param_groups[0]['lr'] /= 2\nif n == 1: sgd.load_state_dict(sgd.state_dict())\n"
         "see(sgd.param_groups[0]['lr'], groups[0]['lr'], listed[0] is groups[0])",
     ),
+    "the order of a group's keys": (
+        "groups = [{'params': [model.weight]}, {'lr': 0.5, 'params': [model.bias]}]\n"
+        "sgd = state['sgd'] = torch.optim.SGD(groups, 1.0)",
+        "see(n, *(' '.join(group) for group in groups))",
+    ),
     "a first rate": (
         "sgd = state['sgd'] = torch.optim.SGD(model.parameters(), 1.0)",
         "sgd.param_groups[0]['lr'] = base / (n + 2); see(n, base)",

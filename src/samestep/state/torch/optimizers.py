@@ -78,7 +78,8 @@ def optimizer_kept(optimizer: Any, parameters: list[list[Any]] | None) -> Iterat
     def after(*_: object) -> None:
         for parameter in entries.keys() & optimizer.state.keys():
             optimizer.state[parameter] = _mended(optimizer.state[parameter], entries[parameter])
-        pairs = [*zip(own_groups, optimizer.param_groups, strict=True), (state, optimizer.state)]
+        ordered = map(_in_order, own_groups, optimizer.param_groups)
+        pairs = [*zip(own_groups, ordered, strict=True), (state, optimizer.state)]
         for own, loaded in pairs:
             if own is not loaded:
                 own.clear()
@@ -90,6 +91,13 @@ def optimizer_kept(optimizer: Any, parameters: list[list[Any]] | None) -> Iterat
         optimizer.register_load_state_dict_post_hook(after, prepend=True),
     ):
         yield
+
+
+def _in_order(own: dict[str, Any], loaded: dict[str, Any]) -> dict[str, Any]:
+    """A `state_dict` lists a group's parameters last, wherever the program has put them."""
+    keys = [key for key in loaded if key != "params"]
+    keys.insert(list(own).index("params"), "params")
+    return {key: loaded[key] for key in keys}
 
 
 @dataclass(frozen=True)

@@ -1,0 +1,11 @@
+# A restore changed the order of a group's keys, and a shrink was refused (fixed)
+
+**How it showed.** `tests/promises/test_training.py` exited 2: "a job of size 3 would lose what rank 7 has in `groups`". The program keeps the list of groups that it
+gave its optimizer, and later calls `optimizer.load_state_dict`, which makes them carried data.
+
+**Cause.** A restore fills the program's groups in place from a `state_dict`, which lists `params` last. So a restored rank had its keys in another order than the rest.
+Ranks that were added then got no `groups`, since the others differed, and ended with values of their own.
+
+**Fix.** `params` keeps its place in a group.
+
+**Test.** "the order of a group's keys" in `tests/state/test_restored_data.py`, seen to fail.
