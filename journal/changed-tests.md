@@ -335,3 +335,14 @@ Each failed once at a load of 60. No assertion changed.
 | --- | --- | --- |
 | `test_a_body_that_fails_without_a_part_makes_the_job_wait_instead` | A machine seemed slow and lost slots, so a worker that was not following had no part | Its leader keeps the counts even |
 | `test_under_train_a_donor_a_newcomer_or_a_stand_in_dies` | The job ran its last step before the new machine had entered, so no trap sprang | The others wait five steps on, until the new workers have started or a trap has sprung |
+
+## Programs of tests that new rules outdated
+
+A whole run found these. No assertion changed.
+
+| Test | What happened | Change |
+| --- | --- | --- |
+| Those of `tests/pytorch/test_train.py` that compare checkpoints | The plain loop is the program's own generator, so checkpoints now have digests of its arguments, as values made after `join`. All tensors were equal | It reads them from the program's object. Whole files are still compared |
+| `test_data_that_no_search_sees_is_exposed_though_the_job_is_shorter_than_the_check` | A descriptor's offset is now restored, so `check` rightly passed | The hidden data is the umask |
+| `test_an_export_that_is_read_before_join_stops_nothing` | A lambda read the global `n`, so it counted as carried, and a kill replayed a rename that cannot be repeated | The lambda takes the number, so the new worker copies the state, as before |
+| `test_a_program_is_its_plain_twin_and_faults_change_no_bit` | It took `test_benchmarks.py` for a training program | It leaves out files of tests |

@@ -23,8 +23,7 @@ def test_a_correct_program_passes_on_two_numbers_of_workers(shell):
 
 
 def test_data_that_no_search_sees_is_exposed_though_the_job_is_shorter_than_the_check(shell):
-    before = "file = os.open(__file__, os.O_RDONLY)"
-    write(shell, before=before, loop="state['w'] += os.lseek(file, 1, os.SEEK_CUR)", steps=5)
+    write(shell, before="os.umask(0)", loop="state['w'] += os.umask(n + 1)", steps=5)
     error = check(shell, "--workers", 1, code=4).err
     assert "step 2: the state's key 'w' is not what it was" in error
 

@@ -17,7 +17,8 @@ import pytest
 pytestmark = pytest.mark.slow
 
 HERE = Path(__file__).parent
-PROGRAMS = sorted({path.stem for path in HERE.glob("*.py")} - {"plain", "test_programs", "trial"})
+SCRIPTS = {path.stem for path in HERE.glob("*.py") if not path.match("test_*")}
+PROGRAMS = sorted(SCRIPTS - {"plain", "trial"})
 NUMBER = re.compile(r"(?<![\w.])-?\d+\.\d*(?:e[-+]?\d+)?")
 TEXTS = ".csv", ".json", ".jsonl", ".log", ".txt"
 TIMED = {"trainer_class"}  # Its files have the time in them.

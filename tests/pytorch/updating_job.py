@@ -435,11 +435,16 @@ def count_shared(notes):
     update.Update._update_shared = counted
 
 
-def plain_loop(job, model, optimizer, loss, clip):
-    for step, mean in samestep.torch.backward(job, model, loss):
-        if clip is not None:
-            nn.utils.clip_grad_norm_(model.parameters(), clip)
-        optimizer.step()
+def train_loop(job, program):
+    return samestep.torch.train(job, program.model, program.optimizer, program.loss, program.clip)
+
+
+def plain_loop(job, program):
+    """It binds no plain value before its loop, since checkpoints would keep a digest of that."""
+    for step, mean in samestep.torch.backward(job, program.model, program.loss):
+        if program.clip is not None:
+            nn.utils.clip_grad_norm_(program.model.parameters(), program.clip)
+        program.optimizer.step()
         yield step, mean
 
 
@@ -449,11 +454,11 @@ def main(loop, name, steps=12):
     count_shared(notes)
     if "TRAP" in os.environ:
         set_trap(program)
-    run = samestep.torch.train if os.environ.get("LOOP", loop) == "train" else plain_loop
+    run = train_loop if os.environ.get("LOOP", loop) == "train" else plain_loop
     settings = {"seed": 3, "global_batch": 11, "slots": 5, "steps": int(steps)}
     settings["balance"] = program.balance
     with samestep.join(samestep.Manifest.from_counts([80]), state=program.state, **settings) as job:
-        for step, _ in run(job, program.model, program.optimizer, program.loss, program.clip):
+        for step, _ in run(job, program):
             program.scheduler.step()
             if program.after_update(step.number, job.rank) == "break":
                 break

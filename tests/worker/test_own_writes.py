@@ -7,10 +7,10 @@ from tests.interface.small_jobs import result, run, write
 pytestmark = pytest.mark.slow
 DIES = "\nif job.rank == 1 and n in (3, 7): die_once(f'died{n}')"
 WRITES = {
-    "renamed": "os.mkdir('new'); put('new/note'); os.rename('out', f'old{n}'); "
+    "renamed": "os.mkdir('new'); put('new/note', n); os.rename('out', f'old{n}'); "
     "os.rename('new', 'out')",
-    "read by a link": "put('out/note')",
-    "written by a link": "put('link/note')",
+    "read by a link": "put('out/note', n)",
+    "written by a link": "put('link/note', n)",
 }
 
 
@@ -21,7 +21,7 @@ def test_an_export_that_is_read_before_join_stops_nothing(shell, how):
     (shell.folder / "link").symlink_to("out")
     before = f"""
         from pathlib import Path
-        put = lambda path: Path(path).write_text(str(n))
+        put = lambda path, number: Path(path).write_text(str(number))
         Path("{"link" if how == "read by a link" else "out"}/note").read_text()
     """
     write(shell, before=before, loop=f"if job.rank == 0 and n in (1, 5): {WRITES[how]}{DIES}")
