@@ -147,7 +147,8 @@ class Pool(Ledger):
         require(len(holders + excused) > self._minority, "most of those who stay lack the change")
         self.world.note("leader replaced" if old == coordinator.address else "replaced", old, new)
         self.world.events["seat regained"] += any(new in each.addresses for each in self.sets)
-        self.overtaken |= {x for x in self.ballots if x.term < coordinator.node.log.outline.term}
+        ended = (ballot for ballot, among in self.ballots.items() if among == seats.number - 1)
+        self.overtaken |= {x for x in ended if x.term < coordinator.node.log.outline.term}
         self.sets.append(seats)
         self._empty.pop(old, None)
         self._empty[new], self._begun = seats.number, set()
