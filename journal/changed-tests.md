@@ -346,3 +346,23 @@ A whole run found these. No assertion changed.
 | `test_data_that_no_search_sees_is_exposed_though_the_job_is_shorter_than_the_check` | A descriptor's offset is now restored, so `check` rightly passed | The hidden data is the umask |
 | `test_an_export_that_is_read_before_join_stops_nothing` | A lambda read the global `n`, so it counted as carried, and a kill replayed a rename that cannot be repeated | The lambda takes the number, so the new worker copies the state, as before |
 | `test_a_program_is_its_plain_twin_and_faults_change_no_bit` | It took `test_benchmarks.py` for a training program | It leaves out files of tests |
+
+## A planted bug that a second guard hides
+
+`more pieces than it has room for` made the leader leave a member's surplus pieces out of a view's plan. A member now drops what the plan lacks, so its room is never exceeded, and six minutes on eight processes found no seed.
+With the drop taken out as well, the old seed catches it again. Two stories in `test_long_step_stories.py` replace the search: the same bug must lose pieces that should stay, and a member that drops nothing must cause the old violation.
+Nobody else has checked this change, or the one to `seats` below.
+
+## A reading of the five exact checks, and of the followers' tests
+
+It was independent of each of these.
+
+| Change | Verdict |
+| --- | --- |
+| The replay after three faults | Stricter: each run has one allowed outcome, where it had two. Only read |
+| A simulated job's overtime | Stricter. A planted pause of 61 s failed all of 40 seeds of `shards`, and 3 of them by the new check |
+| Placements | Stricter. Mending up to 1.21 shares fails all 40 seeds. A mended placement's owners are still allowed more than at first, as its row says |
+| `smooth` | Stricter for old workers, and a falsified record tests that. Only read |
+| `seats` | **Looser than its row said.** The end of any later set also excused an old set's ballots, even those that began after their own set had ended. Now only its own set's end counts. 300 seeds pass, and one of them gets there |
+| Even counts for a body that needs parts | Sound. The manual says that a rank may have no part, and the test is about a follower. It no longer meets a contributor without one, even by chance. Only read |
+| The wait for a new machine under `train` | As strict. The traps, the kills and the comparison are the same. Only read |
