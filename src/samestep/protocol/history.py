@@ -291,6 +291,8 @@ class History:
                 if not self.retention.settled:
                     self._release_checkpoints(index)
             case View():
+                if self.view:
+                    self.checks.note_size(self.view, entry)
                 self.view, self.step_in_view, self.halt = entry, entry.start, None
                 self.job = self.job or first_job_id(entry.machines, entry.time)
                 self.recent_views.append(entry)

@@ -4,7 +4,7 @@ from itertools import zip_longest
 from typing import NamedTuple
 
 from samestep.core.carried import HARMLESS, READ
-from samestep.core.entries import StateCheck
+from samestep.core.entries import StateCheck, View
 from samestep.core.keepers import Keepers
 
 _MOST_SAVED = 32
@@ -49,6 +49,13 @@ class StateChecks:
         """An edited program has proved itself. Its workers' next report replaces `unsaved`."""
         self._outdated = True
 
+    def note_size(self, before: View, after: View) -> None:
+        """A new rank gets what all the others keep, and so keeps it before any check says so."""
+        old, new = (sum(each.workers for each in view.job_machines) for view in (before, after))
+        for name, each in self.keepers.items():
+            last = new - 1 if each.last - each.first + 1 >= old else min(each.last, new - 1)
+            self.keepers[name] = Keepers(each.first, max(each.first, last), each.needed)
+
     def note_fork(self, carried: tuple[str, ...]) -> None:
         lacking = self.unsaved if self.clear_from is None else []
         self.left_behind, self.unsaved, self.nans = sorted({*lacking, *carried}), [], []
@@ -79,6 +86,8 @@ class StateChecks:
         for (name, first), needed in zip_longest(state.keepers.items(), state.needed):
             new = Keepers(first, state.last_keepers.get(name, first), needed or first)
             old = self.keepers.get(name, new)
+            if old.first < first or old.last > new.last:  # A rank that did not vote still has it.
+                new = old | Keepers(first, new.last, new.needed if new.needed > first else 0)
             # Digests that were taken at other steps show no difference.
             stays = not state.searched and (old.first, old.last) == (new.first, new.last)
             found[name] = old if stays else new
