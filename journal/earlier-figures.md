@@ -698,3 +698,161 @@ Results were not copied then. Medians of three runs on 32 AMD EPYC cores, with t
 | 8 workers, 4 KiB | 2.6 (2.4 to 3.9) | 2.2 (2.2 to 2.7) | 5.4 (5.2 to 7.1) | 0.019 (0.018 to 0.023) |
 | 4 agents over loopback, 64 MiB | 38.2 (37.5 to 48.0) | | 95.7 (89.1 to 101) | |
 | 8 agents over loopback, 64 MiB | 95.0 (82.9 to 103) | | 144 (135 to 154) | |
+
+## On the way to 0.5.0
+
+The manual gave these until [the release was measured](release-figures.md). "This version" and "now" are various commits between 0.4.0 and 0.5.0.
+
+### One machine
+
+These are from a virtual machine with 32 AMD EPYC cores that ran nothing else, on which this version and 0.3.0 took turns.
+Its host was busy at times. Each is the median of three runs' median, with the range of the runs. The last three rows are from other
+days or machines of that kind, and the very last is 0.4.0's.
+
+| Work | Now | 0.3.0 |
+| --- | --- | --- |
+| Summing 64 MiB from each of 8 workers, with `part.buffer` | 15.9 ms (14.7 to 16.4) | 13.2 ms (13.2 to 13.9) |
+| From each of 32, where Intel MPI took 237 ms (211 to 278) | 48 ms (41 to 60) | |
+| The same from plain arrays (`--interface arrays`) | 87 ms (73 to 108) | |
+| Summing 4 KiB from each of 8. This version took turns with 0.4.0 instead, which took 4.7 ms (4.0 to 5.4) | 5.4 ms (5.3 to 5.6) | 2.5 ms (2.4 to 3.3) |
+| A step of a GPT of 16 million parameters, 8 workers, under `train`. Bare compute with a barrier took 307 ms (278 to 559) | 424 ms (274 to 490) | 356 ms (298 to 361) |
+| The memory of all its processes | 2.3 GiB | 1.9 GiB |
+| A step of a tiny model on 2 workers | 12 ms (9 to 12) | 6 ms (5 to 8) |
+| The gap after one of them is killed, with no `balance` | 1.7 s (1.6 to 3.3) | 0.14 s (0.13 to 0.17) |
+| The same with 4 workers | 0.23 s (0.21 to 0.28) | |
+| From the command to a NumPy job's first step | 0.83 s (0.82 to 0.95) | |
+| The gap after the leading coordinator is killed | 0.05 s (0.05 to 0.06) | 0.04 s (0.03 to 0.05) |
+
+The sums write and read only samples of their vectors. With `--state --refill`, which writes and reads all, 64 MiB from 8 workers take 44 ms (41 to 45).
+
+A kill that leaves a single worker, as in a job of two, also costs [a replay from the last checkpoint](../docs/failures.md#when-one-worker-is-left), at half the speed.
+So its gap grows with the time since that checkpoint. [Its own figures](matched-passes.md#cost) are for steps of 20 ms.
+
+```sh
+python benchmarks/main_job.py --workers 8 --size 64MiB
+python benchmarks/gpt_vs_ddp.py --workers 8 --steps 16 --systems train barrier
+python benchmarks/start.py
+python benchmarks/recovery.py --program adamw --workers 4 --repeats 3 --rest 0 --faults worker leader
+```
+
+The peers were measured on a machine of that kind, but on another day, when 0.3.0 took 16.6 ms, 2.6 ms and 398 ms for
+their first three rows. A peer's time for a sum is a bare all-reduce, and MPI is the faster of Open MPI and Intel MPI.
+
+| Work | Peer |
+| --- | --- |
+| Summing 64 MiB from each of 8 workers | MPI, 58.0 ms (52.9 to 63.1). Gloo, 115 ms (109 to 127) |
+| Summing 4 KiB from each | MPI, 0.019 ms (0.018 to 0.023). Gloo, 5.4 ms (5.2 to 7.1) |
+| A step of the GPT | DDP on Gloo, 509 ms (485 to 526), in 4.3 GiB |
+| The gap after a killed worker | torchrun, loading no checkpoint, 4.4 s (3.0 to 5.3) |
+
+```sh
+python benchmarks/compare.py --sections main --peers Gloo 'Open MPI' 'Intel MPI'
+python benchmarks/gpt_vs_ddp.py --workers 8 --steps 14 --systems ddp-views
+python benchmarks/recovery.py --program adamw --workers 4 --repeats 3 --rest 0 --faults torchrun
+```
+
+### Hugging Face's Trainer
+
+`benchmarks/trainer_vs_ddp.py --workers 8 --steps 35` trains a Llama of 28 million parameters, with 256 tokens a worker in each step. These are
+the median and the range of three alternating runs, on an idle 32-core EPYC. Both systems logged the same loss.
+
+| ms a step | Stock, under DDP on Gloo | [`TrainerMixin`](../docs/trainer.md) |
+| --- | --- | --- |
+| LoRA | 615 (600 to 626) | 667 (638 to 678) |
+| All weights | 953 (912 to 1,070) | 886 (803 to 902) |
+
+### Sharded state
+
+A float32 GPT with 0.38 GiB of weights, of which two tensors are a third, trains with AdamW and clipping. Eight machines share the
+same 32 cores. Each has four of them, one worker, one slot of 64 tokens, and a link of 2,400 Mbit/s. These are the median and range of three runs.
+
+| | A step | The first step ends after | The largest machine's peak |
+| --- | --- | --- | --- |
+| `shard=True`, with 3 copies | 3.53 s (3.44 to 3.99) | 11 s (10 to 11) | 2.20 GiB (2.16 to 2.21) |
+| `shard=False`, in one run | 3.87 s | 12 s | 3.28 GiB |
+| FSDP2 on Gloo, which keeps one | 6.64 s (6.52 to 6.76) | 14 s (13 to 17) | 1.22 GiB (1.19 to 1.26) |
+| ZeRO-1 on Gloo, in one run | 8.27 s | 16 s | 1.42 GiB |
+
+samestep saved a checkpoint at each end, and the sharded job one more among its three timed steps. The peers saved none.
+The sharded row is from before [partial sums streamed](streaming-gradients.md), which makes a step a tenth longer on links with no cap, and the peak a fifth lower.
+
+```sh
+python benchmarks/large.py --millions 100 --mbit 2400 --steps 5 --checkpoint 2 --systems sharded
+python benchmarks/large.py --millions 100 --mbit 2400 --steps 4 --systems fsdp2 zero1 unsharded
+```
+
+### JAX
+
+A Flax network of 4.3 million parameters takes 512 rows for each worker, with AdamW. Bare JAX computes the whole batch in one process, with as many threads as there are workers.
+These are three alternating runs of `benchmarks/jax_step.py` on a heavily loaded host, in ms a step.
+
+| Workers | samestep | Bare JAX |
+| --- | --- | --- |
+| 1 | 173, 159, 163 | 154, 153, 175 |
+| 4 | 229, 197, 282 | 204, 197, 213 |
+
+### Between machines
+
+Every vector that leaves a machine is [encrypted](../docs/security.md#encryption). That takes about 0.18 s of a core for each GB
+that is sent or received, on up to eight threads. These are four machines on the loopback of a 32-core AMD EPYC, summing 64 MiB from
+each worker. Each cell has the medians of four runs, taken in turn. The host was very busy for all but the last.
+
+| Workers on each | samestep | 0.3.0, unencrypted | Gloo |
+| --- | --- | --- | --- |
+| 1 | 135, 80, 44, 44 ms | 92, 76, 87, 39 ms | 139, 232, 91, 83 ms |
+| 8 | 133, 121, 73, 70 ms | 164, 73, 107, 63 ms | |
+
+```sh
+python benchmarks/main_job.py --machines 4 --workers 1 --steps 40 --warmup 8 --records 1000000 --files 10
+python benchmarks/gloo.py --workers 4 --steps 25
+```
+
+A state of 1 GiB reaches 8 such machines in 6.1 s (6.0 to 6.2), over links of 2,400 Mbit/s on which one copy takes 3.6 s. In turn with
+those three runs, 0.4.0 took 24 s (24 to 26).
+
+```sh
+python benchmarks/spread.py --machines 8 --mib 1024 --mbit 2400
+```
+
+The next two sections were measured with 0.3.0, which did not encrypt.
+
+### Faults under `balance`
+
+`benchmarks/gaps.py` runs 8 machines of 2 workers and a spare on such a machine, with steps of 0.33 s and a
+program that takes 4 s to start. Each figure is the longest gap between two steps, in steps, as the median and range of three
+runs. Several jobs ran side by side, each on its own cores. samestep has its default time-outs. torchft goes on
+without the lost replica's records, so its model changes.
+
+| Fault | samestep | torchft 0.2.0, time-outs of 10 s | Of 1 s |
+| --- | --- | --- | --- |
+| A worker is killed | 1.3 (1.3 to 1.3) | 32.5 (32.4 to 32.8) | 5.1 (5.0 to 5.1) |
+| A worker hangs for 6 s | 2.3 (2.2 to 3.2) | 19.4 (19.1 to 19.4) | 5.1 (5.1 to 5.1) |
+| A machine is killed | 1.3 (1.3 to 1.7) | 32.4 (32.1 to 32.6) | 5.0 (5.0 to 5.1) |
+| A machine is paused for 15 s | 1.9 (1.8 to 1.9) | 32.4 (32.3 to 33.0) | 5.1 (5.1 to 5.3) |
+| A machine is cut off for 15 s | 1.8 (1.8 to 1.8) | | |
+| A spare takes a slow machine's place | 1.9 (1.3 to 3.2) | | |
+| The job grows by a machine | 1.3 (1.3 to 1.3) | | |
+| A worker is killed, on one machine with 135 million parameters and steps of 2.6 s | 1.5 (1.5 to 1.6) | | |
+
+Slots that are late at random still cost time. If one in 100 is 0.25 s late, the job keeps 73% of its rate (72 to 75), and with
+one in 1,000 it keeps 96% (95 to 98).
+
+With one rank of 8 four times as slow, `benchmarks/stragglers.py` takes 1.14 to 1.19 times as long as evenly shared work
+with 64 slots, and 1.31 to 1.39 with 32. The ranges cover 1, 2 and 8 machines.
+
+### Loading data
+
+| Work, on the 32-core machine | samestep, ms a step | Peer |
+| --- | --- | --- |
+| `prepare=` with 4 processes, batches of 39 MB | 29.4 (21.3 to 30.2) | `DataLoader`, 27.2 (24.6 to 28.7) |
+| The same, batches of 3 MB | 12.6 (11.3 to 13.5) | `DataLoader`, 12.3 (11.4 to 13.3) |
+| Lines in blocks, from S3 with 30 ms a request | 112 (110 to 112) | The local disk, 111 (110 to 112) |
+| Parquet from that store | 112 (109 to 113) | The local disk, 113 (113 to 113) |
+| Lines, with ten times the corpus and the batch | 117 (117 to 129) | The local disk, 114 (113 to 115) |
+| Parquet, likewise | 116 (111 to 135) | The local disk, 113 (112 to 117) |
+
+Each is the median of three runs. The first two rows are from `benchmarks/prepare_vs_loader.py`, the second with
+`--side 64 --model-ms 2 --steps 300`. The others are mean steps
+of `benchmarks/data/stores.py` on a busy machine, with steps that sleep for 100 ms, and with
+`--records 4000000 --batch 520 --steps 200` for the last two. They leave out the first 20 steps. From a store, the first
+step waits about a second for its blocks, and at the larger size the next 20 took up to 5 s longer.
