@@ -366,3 +366,15 @@ It was independent of each of these.
 | `seats` | **Looser than its row said.** The end of any later set also excused an old set's ballots, even those that began after their own set had ended. Now only its own set's end counts. 300 seeds pass, and one of them gets there |
 | Even counts for a body that needs parts | Sound. The manual says that a rank may have no part, and the test is about a follower. It no longer meets a contributor without one, even by chance. Only read |
 | The wait for a new machine under `train` | As strict. The traps, the kills and the comparison are the same. Only read |
+
+## A reading of the outdated programs, two stories and `seats`
+
+It was independent of each of these.
+
+| Change | Verdict |
+| --- | --- |
+| The umask as hidden data, and the list of programs | As strict. Only read |
+| The plain loop of `test_train.py` | As strict. It no longer shows that whole files are equal when a program's generator has plain arguments, and they are not. Only read |
+| The export that is read before `join` | As strict for its subject. The old program now gets a replay that it did not need, and no longer has a test. Only read |
+| Two stories for surplus pieces | Sound. Each has its planted bug and its control, and they pass. They cover two orders of events, where the search drew many |
+| `seats`, by its own set's end | Stricter: it excuses a subset of the ballots that it did. Only read |

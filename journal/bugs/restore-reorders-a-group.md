@@ -9,3 +9,6 @@ Ranks that were added then got no `groups`, since the others differed, and ended
 **Fix.** `params` keeps its place in a group.
 
 **Test.** "the order of a group's keys" in `tests/state/test_restored_data.py`, seen to fail.
+
+**What is left.** In a real stop and resume, groups from before `join` kept their order, and the digest was the unbroken run's.
+A group that a pass had added as `{"lr": ..., "params": ...}` came back with `params` first. That has no test.
