@@ -60,7 +60,7 @@ class Job:
     """The tests share one, since data threads never end. Each attempt has a view of its own."""
 
     def __init__(self, loop):
-        self.loop, self._numbers = loop, count(1)
+        self.loop, self._numbers, self.running = loop, count(1), []
         self.agents = [Agent(loop, number) for number in range(MACHINES)]
 
     def enter(self, machines, slots):
