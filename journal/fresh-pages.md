@@ -40,6 +40,22 @@ least that add four slots at once, and at 14.74 on 15. A machine that runs out i
 
 The courier takes only a gradient whose storage nothing else holds, since the program could otherwise write to it meanwhile. Every run had the same norms.
 
+## Each change by itself
+
+Four machines on an idle 32-core host, which keeps its pages, in three rounds taken in turn. The spare heap is in all but the first row, so each of those has its gain too.
+
+| | The median step, s | The largest peak, GiB |
+| --- | --- | --- |
+| Before, 43b85c13 | 15.18, 14.73, 15.15 | 3.93, 3.78, 3.79 |
+| Only the regions made ahead | 13.36, 12.89, 14.00 | 3.85, 3.80, 3.78 |
+| Only the courier | 14.15, 14.41, 14.41 | 3.79, 3.85, 3.85 |
+| Both, d77050c3 | 12.94, 13.02, 13.52 | 4.00, 3.86, 3.84 |
+
+```sh
+python benchmarks/large.py --systems sharded --machines 4 --millions 400 --mib 4000 --slots=32 --copies=1 \
+    --dtype=bfloat16 --balance --round-sums --simulate=0.9 --steps=4
+```
+
 ## What is left
 
 One arena for each machine, from which subtrees, sums, snapshots and new weights all come, would touch no fresh page and have one peak. It needs the agent to own the memory that workers write to, which is a redesign.

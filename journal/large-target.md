@@ -32,7 +32,7 @@ Nothing wrong was committed, but the job would never have gone on, and it did no
 
 **The question.** The budget has been mended on one host, where nothing dies of it. Do growth to 32 machines, a notice, a loss and a replay now fit?
 
-**They do.** It was one run of feeffe55, with the coordinators on machines of their own, and six for the store. [The manual](../docs/performance.md#16-billion-parameters) has the figures.
+**They do.** It was one run of feeffe55, with the coordinators on machines of their own, and six for the store. It made 34 steps an hour on 30 to 32 machines.
 
 | Step | Machines | Seconds | What happened |
 | --- | --- | --- | --- |
@@ -63,7 +63,29 @@ state and 72 slots each do a machine's work of the target: nine slots, 3 GiB of 
 **The next question.** Do [the changes that followed](fresh-pages.md) hold there, in time and in memory? Two such groups run side by side, one with torch's huge pages.
 Then 15 and 21 machines run the whole target with checkpoints, since those sizes leave the least memory to spare.
 
+That page has the answers. One more came out: on 21 machines a step took 126 s, of which 13 went to the last sums and 23 to the new weights. One machine sent at a third of the others' rate, and its host
+took much of its cores' time. `balance` moves slots away from such a machine, but not pieces, and it must still receive all the weights.
+
 ## The release's runs
 
 **The questions.** How many steps does the target make in a bad hour on 32 machines, with nobody stepping in? Does a fixed pool of 32 others get the same digests, and how fast?
 The seed is 6, the first at which the pool is either empty or has the 15 machines that the state needs. The wide target runs once beside them, on 64 machines.
+
+**The answers, at 2efc7165.** [The manual](../docs/performance.md#16-billion-parameters) has the figures. Both goals are missed. The fixed pool had `--pool 32-32`, and was ended after 24 steps, when the other could no longer
+reach it. The two shared 14 machines of SeaweedFS and three for coordinators. The digest after three steps is that of the two earlier runs, so nothing since has changed a bit.
+No process ran out of memory or exited unasked, but the bad hour's peak of 15.48 GiB left only 0.2 to spare.
+
+The fixed pool's mean step was 80 s, against about 107 at feeffe55 on other machines. In one step the slowest rank computed for 63 s, where the simulation asks for 31.5, and the sums and weights then took 12.
+
+| Minute | The bad hour | Seconds for each new step |
+| --- | --- | --- |
+| 0 to 29 | Five joins and four leaves with notice, on 24 to 32 machines | 77 to 105, so these cost little |
+| | Three unwarned losses | 163, 169 and 331, the last of which also met the notice to all |
+| 29 to 41 | All left with notice, and saved. 17 came back with empty disks, and replayed one step. The pool grew, and lost six | 693 |
+| 41 to 60 | One was lost, and then half. A piece had no copy left, so 15 machines replayed from step 14 | 928 and 157 |
+
+**Why the second half made so little.** By the budget, below 21 machines, or with the uneven shares that follow a change, a machine has room to add only two slots at once. It then sends twice the bytes, and little of that beside its compute, so a step takes
+about 200 s. The changes came 140 s apart, and each unwarned one discards all the work of the step. Keeping the owners' finished subtrees across a view would mend most of that, and was not tried.
+
+**The wide target** ran on 64 other machines during the bad hour's first minutes. It took 2.1 and 2.4 times the wire's time, where the goal is 1.25, and had 5.6 and 6.5 times Gloo's speed. It beat bare sockets, probably because the leader gives slow
+machines smaller slices. The rehearsal on 8 machines took 460 ms, against Gloo's 984 and the bare sockets' 432. It also found that `gpt_job.py` no longer ran, and that a second job on the same hosts did not start.
