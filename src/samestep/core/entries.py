@@ -437,6 +437,26 @@ class Compared(Record, frozen=True, tag=20):
     state: StateCheck
 
 
+class Wrong(StrEnum):
+    """What a machine has got wrong."""
+
+    SLOT = "slot"
+    STATE = "state"
+    PIECE = "piece"  # Of sharded state.
+
+
+class Finding(Record, frozen=True, tag=21):
+    """Other machines have outvoted this one at `step`. See `protocol.leader.suspects`."""
+
+    machine: Machine
+    rank: int  # Its first, at the time.
+    step: int
+    what: Wrong
+    sound_at: int  # Its work before this step needs no new look.
+    difference: str  # The reason for the halt, should the program turn out to be the cause.
+    time: float
+
+
 Entry = (
     Start
     | View
@@ -455,6 +475,7 @@ Entry = (
     | Stop
     | Matched
     | Compared
+    | Finding
 )
 
 encode = msgspec.msgpack.Encoder().encode

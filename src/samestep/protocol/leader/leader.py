@@ -9,7 +9,7 @@ committed, which `consensus.lineage` relies on. The leader is always in one of t
     RollCall    a View                                  Running, at the view's first step
     Running     a Commit                                Running, at the next step
     Running     a Start, Checkpoint or Finish           Running, at the same step
-    Running     a Break or a Trial                      RollCall
+    Running     a Break, a Trial or a Finding           RollCall
     Running     a fault, lateness, a resize or a notice RollCall
     either      a Halt                                  RollCall, with nobody until the next Run
 
@@ -25,6 +25,7 @@ from samestep.core.entries import (
     Compared,
     Entry,
     Evaluation,
+    Finding,
     Finish,
     Halt,
     Resize,
@@ -38,7 +39,7 @@ from samestep.core.errors import Exit
 from samestep.core.messages.agents import Drain, ExitOrder, Heartbeat, ResultList, Vote
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History
-from samestep.protocol.leader import departures, proofs
+from samestep.protocol.leader import departures, proofs, suspects
 from samestep.protocol.leader.arrivals import Arrivals
 from samestep.protocol.leader.cover import Cover
 from samestep.protocol.leader.newcomers import Newcomers
@@ -191,6 +192,9 @@ class Leader:
                 self._end_view(EndOfView("the program left its loop", planned=True))
             case Trial(), Running() as running:
                 self._end_view(running.reason_for_trial())
+            case Finding() as finding, _:
+                term.directive = replace(term.directive, void=True)
+                self._end_view(EndOfView(suspects.story(finding)))
             case Halt() as halt, _:
                 term.take_members()
                 term.send_away(halt.agents)
