@@ -95,6 +95,10 @@ class Job:
         self._idle_s = self.idle_s()
         self._computes_until = max(self._computes_until, self.world.now + duration_s)
 
+    def errs(self, worker):
+        """Whether it gets the gradient that it now computes wrong. See `audits`."""
+        return False
+
     def agents(self):
         processes = (self.world.processes.get(address) for address in self.homes)
         return [process for process in processes if process and process.alive]
@@ -353,12 +357,20 @@ def shrunk(random):
 
 
 def simulate(
-    world, *, balance=False, alone=False, pair=False, has_callback=False, faults=None, job_class=Job
+    world,
+    *,
+    balance=False,
+    alone=False,
+    pair=False,
+    has_callback=False,
+    faults=None,
+    job_class=Job,
+    is_sound=False,
 ):
     """With `balance` the job always balances, and is long and patient enough to be followed.
 
     With `alone` it has one machine, whose workers are killed one at a time. With `pair`
-    one fault can leave a single worker.
+    one fault can leave a single worker. If it `is_sound`, any worker gives a slot the same bits.
     """
     random = world.random
     machines = 1 if alone else random.choice([1, 2] if pair else [1, 2, 2, 3, 3, 4, 6])
@@ -406,6 +418,8 @@ def simulate(
         job.keeper.lag_s = (0, 0, 0.3, 3.0)[job.start.limit * len(job.homes) % 4]
         if job.start.settings.stateless and job.habits.forgets == "update":
             job.habits.forgets = ""
+        if is_sound:
+            job.habits.forgets, job.habits.knows_rank = "", False
         kind = faults or (LoneFaults if alone else FollowerFaults if balance else JobFaults)
         run_to_the_end(job, kind)
         if job.referee.ending.code is Exit.FINISHED and random.random() < 0.2:

@@ -3,6 +3,7 @@
 from functools import partial
 
 from . import (
+    audits,
     churn,
     consensus,
     departures,
@@ -38,6 +39,7 @@ SCENARIOS = {
     "pools": pools.simulate,
     "sets": sets.simulate,
     "links": links.simulate,
+    "audits": audits.simulate,
     "departures": departures.simulate,
 }
 

@@ -5,7 +5,9 @@ from collections import deque
 import numpy as np
 
 from samestep.core.blocks import block_of
+from samestep.core.entries import Opinion
 from samestep.core.messages.agents import Action, Findings, LayerSettings
+from samestep.core.messages.audits import Report
 from samestep.core.messages.gathering import BlobId
 from samestep.core.messages.meeting import Meet, Met
 from samestep.core.messages.metrics import MetricRows, RowsTaken
@@ -237,6 +239,7 @@ class Worker(Process):
 
     def _run(self, go):
         task, random, held = go.assignment, self.world.random, []
+        self._checksums, opinions = {}, []
         if task.action is Action.RUN:
             for slots in self._claims(go):
                 if slots is None:
@@ -256,6 +259,8 @@ class Worker(Process):
             if not held or random.random() < 0.5:  # Otherwise the results come with the commit.
                 yield from self._wait("back")
                 yield from self._wait("seen")
+            if task.duty:
+                opinions = yield from self._audit(task.duty, held)
         self._body = None
         if self.dies_when_done:
             self.crash()
@@ -275,7 +280,17 @@ class Worker(Process):
         layers = {} if self._names is None else {"the loop": LayerSettings(frozenset(), {})}
         logs = {"metrics": self._metrics, "has_callback": self.job.habits.has_callback}
         findings = Findings(state, (), self._names, work, layers=layers, **logs)
-        self._say(Done(go.run, findings, 0, busy_us))
+        self._say(Done(go.run, findings, 0, busy_us, Report((*opinions,)) if opinions else None))
+
+    def _audit(self, duty, held):
+        hashed = [slot for span in duty.hashed for slot in range(*span) if slot in held]
+        repeated = () if self.job.habits.knows_rank else duty.repeated
+        for slot in repeated:
+            may_cover = self.job.policy.audit != 1  # Only then does a run outlive its view.
+            require(slot not in held or may_cover, f"{self.address} audits its own slot")
+            yield self.job.compute_s * self.world.random.random() * self.agent.home.slowness
+            list(self._leaves("grad", [slot]))
+        return [Opinion(x, x in held, {1: self._checksums[x]}) for x in (*hashed, *repeated)]
 
     def _for_pieces(self, message, data):
         """See `shards`."""
@@ -330,6 +345,9 @@ class Worker(Process):
             value = program.leaf(key, self.state, self._results, self.step, slot, slots)
             if self.noise and key == "grad":
                 value = value + np.float32(self.noise)
+            if key == "grad":
+                value = value + np.float32(1) if self.job.errs(self) else value
+                self._checksums[slot] = checksum(value)
             leaf = spec.members_below(slot)
             parts = [(spec, value, b"")]
             if self._splits(key):

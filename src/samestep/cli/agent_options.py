@@ -62,6 +62,14 @@ _ANNOTATIONS: dict[str, object] = {
     "no_self_test": Annotated[
         bool, Option("--no-self-test", help="Do not restart a worker after a resume, as a test.")
     ],
+    "audit": Annotated[
+        float | None,
+        Option(
+            metavar="FRACTION",
+            help="The share of slots that another machine computes too, to find faulty hardware. "
+            "It is 0.01 with balance or shard, and otherwise 0.",
+        ),
+    ],
     "checkpoint_dir": CheckpointDir,
     "until": Annotated[
         int | None, Option(min=0, metavar="STEP", help="Checkpoint and stop on entering this step.")

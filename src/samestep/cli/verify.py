@@ -44,6 +44,10 @@ def _text(findings: Verification) -> str:
         lines.append(f"{'fork':12} of {fork.parent} at step {fork.step}{skips}")
     lines += (f"{'edit':12} at step {x.step}: {'; '.join(x.changes)}" for x in findings.edits)
     lines += (f"{'repeats':12} {remark}" for remark in findings.repeats)
+    lines += (
+        f"{'audited':12} {x.passed / x.slots:.1%}, or {x.passed:,} of {x.slots:,} slots: {x.home}"
+        for x in findings.audited
+    )
     if findings.skipped_steps:
         steps = spell_runs(findings.skipped_steps)
         lines.append(f"{'skipped':12} steps {steps} are empty: no rank consumed their records")

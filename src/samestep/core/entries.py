@@ -119,6 +119,7 @@ class Policy(Record, frozen=True):
     # It is off because it needs fixed slots and a shared folder, and waits without limit for
     # machines. Use it for preemptible ones. See journal/pool.md.
     pool: bool = False
+    audit: float | None = None  # The share of slots to repeat. See `protocol.leader.audits`.
 
     @property
     def heartbeat_s(self) -> float:
@@ -277,6 +278,16 @@ LateMetrics = dict[int, dict[str, float]]
 """By step, what the passes of a machine that was following left in `step.metrics`."""
 
 
+class Audited(Record, frozen=True):
+    """What a commit says of audits. It is no part of any digest."""
+
+    credit: float  # How many slots may be repeated from now on.
+    norms: dict[str, float] = {}  # Of the step's sums, roughly, by dtype.
+    held: tuple[int, ...] = ()  # How many slots each place had. Empty: as when last recorded.
+    passed: tuple[int, ...] = ()  # How many of those another machine gave too. Empty: no audit.
+    is_waived: bool = False  # A slot's bits depend on its rank, so the default makes no more.
+
+
 class Commit(Record, frozen=True, tag=3):
     """One saved step. Its size is bounded, apart from the fields that are seldom filled."""
 
@@ -305,6 +316,7 @@ class Commit(Record, frozen=True, tag=3):
     footprint: Footprint | None = None  # None: as at the step before.
     # As `StateCheck.saved`, if the step function has just been found to read such data.
     carried: tuple[str, ...] = ()
+    audited: Audited | None = None  # None if the job makes no audits.
 
 
 class Checkpoint(Record, frozen=True, tag=4):
@@ -437,6 +449,33 @@ class Compared(Record, frozen=True, tag=20):
     state: StateCheck
 
 
+class Opinion(Record, frozen=True):
+    """What one worker has computed for a slot."""
+
+    slot: int
+    is_own: bool  # Whether it went into the step's sums.
+    # A stage ends wherever the step function waits for a result, and at its end. It is named by the
+    # keys that the slot has given so far, and has a digest of their bits. Later names are larger.
+    stages: dict[int, int]
+
+
+class Cause(StrEnum):
+    NOT_FINITE = "a sum was not finite"
+    SPIKE = "its sums were far above recent ones"
+    FLAG = "the program asked for that"
+    DISPUTE = "two machines differed on a slot"
+
+
+class Doubt(Record, frozen=True, tag=24):
+    """The step's results are thrown away, and its retry is audited whole."""
+
+    step: int
+    cause: Cause
+    digest: int | None  # Of those results, as in `Commit`.
+    time: float
+    opinions: tuple[tuple[Machine, Opinion], ...] = ()  # On the slots of a dispute.
+
+
 class Wrong(StrEnum):
     """What a machine has got wrong."""
 
@@ -476,6 +515,7 @@ Entry = (
     | Matched
     | Compared
     | Finding
+    | Doubt
 )
 
 encode = msgspec.msgpack.Encoder().encode

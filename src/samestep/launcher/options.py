@@ -34,6 +34,10 @@ class AgentOptions:
     recover: Recover = _DEFAULT.recover
     self_test: bool = False
     no_self_test: bool = False
+    # Audits find a machine that computes wrongly. Without `balance` or `shard` they are off unless
+    # this is given, since each call is then made once. Give it if any rank can compute any slot.
+    # See journal/audit.md.
+    audit: float | None = None
     checkpoint_dir: Location | None = None
     until: int | None = None
     replay_from: int | None = None  # Set only by a rerun, as in `samestep replay`.
@@ -49,6 +53,10 @@ class AgentOptions:
                 raise UsageError(f"{_flag(name)} must be a positive number of seconds")
         if not 0 <= self.checkpoint_every < math.inf:
             raise UsageError("--checkpoint-every must be a number of seconds, 0 or more")
+        if self.audit is not None and not 0 <= self.audit <= 1:
+            raise UsageError("--audit is the share of slots to compute again, from 0 to 1")
+        if self.audit and self.recover is Recover.ORIGIN:
+            raise UsageError("--recover origin lets no slot be computed twice, so drop --audit")
         if self.self_test and self.no_self_test:
             raise UsageError("give --self-test or --no-self-test, not both")
         if self.pool is not None:
@@ -88,6 +96,7 @@ class AgentOptions:
             self_test_new_job=self.self_test,
             recover=self.recover,
             pool=self.pool is not None,
+            audit=self.audit,
         )
 
     def flags(self, *names: str) -> list[str]:

@@ -12,6 +12,7 @@ from samestep.core.errors import DataError, UsageError
 from samestep.core.reduce.spec import runs
 from samestep.data.overlap import overlaps
 from samestep.postmortem.audit import check_chain, check_checkpoints, check_coverage
+from samestep.postmortem.audited_shares import Share, audited_shares
 from samestep.postmortem.copies import Copies
 from samestep.postmortem.editions import edits_of
 from samestep.postmortem.ledger_reader import LedgerReader
@@ -50,6 +51,7 @@ class Verification(msgspec.Struct):
     skipped_steps: tuple[tuple[int, int], ...]
     edits: list[EditSummary]
     repeats: list[str]  # Each source that holds records of an earlier phase's, under new ids.
+    audited: list[Share]  # Empty if the job has never made audits.
 
 
 def verify_job(
@@ -110,6 +112,7 @@ def verify_job(
         skipped_steps=_skipped(history.forks, history.cursor),
         edits=[EditSummary(each.step, each.changes) for each in edits_of(ledger)],
         repeats=repeats,
+        audited=audited_shares(ledger.entries) if checks["chain"].result == "ok" else [],
     )
 
 

@@ -42,6 +42,7 @@ from samestep.core.order.order import ORDER_VERSION
 from samestep.core.order.steps import slots_at
 from samestep.core.os_text import as_given
 from samestep.core.past import FirstFile, Past
+from samestep.protocol.audit_record import AuditRecord
 from samestep.protocol.commit_index import CommitIndex
 from samestep.protocol.data_plan import PLAN_SETTINGS, moves_the_past, plan_of, refusal
 from samestep.protocol.matching import Matching
@@ -124,6 +125,7 @@ class History:
         self.left_at: int | None = None  # The same, but it is kept until the next commit.
         self.finished = False
         self.runs = Runs()
+        self.audits = AuditRecord()
         self.halt: Halt | None = None  # How the job stands. It is set until the next view.
         self.last_halt: Halt | None = None  # How the last run ended, even if it was refused.
         self.resize: Resize | None = None
@@ -255,6 +257,7 @@ class History:
         self.length = index + 1
         self.rows.add(index, entry, self.restored_at)
         self.runs.apply(entry)
+        self.audits.apply(entry)
         match entry:
             case Commit():
                 self.commits.add(self.cursor, index, entry.keys)

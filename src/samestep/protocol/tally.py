@@ -18,6 +18,7 @@ from samestep.core.messages.agents import (
     ResultList,
     Vote,
 )
+from samestep.core.messages.audits import Report
 from samestep.core.messages.shards import HeldPieces
 from samestep.core.reduce.spec import Name
 from samestep.core.reduce.tree import Spans
@@ -43,6 +44,7 @@ class Tally:
         self.held: dict[int, Spans] = {}
         self.admitted_at: dict[int, int] = {}  # See `Vote`.
         self.pieces: HeldPieces | None = None
+        self.audits: dict[int, Report] = {}
         self._ranks: dict[str, int] = {}
 
     def add(self, vote: Vote) -> None:
@@ -67,6 +69,7 @@ class Tally:
         self.arrivals.update(vote.arrivals)
         self.busy_s.update(vote.busy_s)
         self.held.update(vote.held)
+        self.audits.update(vote.audits)
         for step, metrics in vote.late_metrics.items():
             self.late_metrics[step] = largest(self.late_metrics.get(step, {}), metrics)
         self.delivered = max(self.delivered, vote.delivered)
@@ -128,6 +131,7 @@ class Tally:
             lagging=self.lagging,
             pieces=self.pieces,
             admitted_at=self.admitted_at,
+            audits=self.audits,
         )
 
     def holds_each_once(self, slots: int) -> bool:

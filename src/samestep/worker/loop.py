@@ -7,6 +7,7 @@ that the program runs for a step that it was given is the loop's *pass* for that
 
 import os
 import time
+from bisect import bisect_right
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from typing import Any, TypeVar
@@ -22,6 +23,7 @@ from samestep.core.messages.shards import Declared
 from samestep.core.messages.workers import Admit, Go, Left, PassFailed
 from samestep.core.order.order import Order
 from samestep.core.order.steps import slots_at
+from samestep.core.reduce.tree import cut
 from samestep.core.reduce.work import Work
 from samestep.core.shards.room import Crew
 from samestep.data.feed import Feed
@@ -30,6 +32,7 @@ from samestep.state.contents import parts
 from samestep.state.generators import mark_system_entropy
 from samestep.state.state import State
 from samestep.transport.memory import Bytes
+from samestep.worker.body.repeat import Repeat
 from samestep.worker.body.run import BodyRun
 from samestep.worker.body.stand_in import OutOfReach, StandIn
 from samestep.worker.delivery import Callback, Deliverer
@@ -323,7 +326,12 @@ class Loop:
         is_early_warning = step.number.bit_count() == 1
         layout = self._state.layout() if thorough or saves or is_early_warning else {}
         if go.assignment.action is Action.RUN:
+            repeated = go.assignment.duty.repeated if go.assignment.duty else ()
+            # A repeat may wait for results, so it goes first only if they need nothing from here.
+            is_idle = bool(repeated) and not (run.held.slots or run.has_slot(0))
+            self._repeat(body, run, repeated if is_idle else ())
             value = self._run_body(body, step, run)
+            self._repeat(body, run, () if is_idle else repeated)
             work = run.work if 0 in run.held.slots else None
             if go.assignment.proof is not None and work is None:
                 work = self._stand_in(body, run, go.assignment.proof)
@@ -364,27 +372,50 @@ class Loop:
         size = self._order.size(run.assignment.step)
         return any(start < size for start, _ in run.held.spans[:1])
 
-    def _stand_in(self, body: Body, real: BodyRun, rank: int) -> Work:
-        """What `rank` contributes to this step, as this worker computes it.
+    def _repeat(self, body: Body, real: BodyRun, slots: tuple[int, ...]) -> None:
+        """Computes other machines' slots for an audit. That time is left out of this one's pace."""
+        session, task = self._session, real.assignment
+        for slot in slots:
+            real.end_packs()
+            session.flush()
+            began, waited_s, rank = time.perf_counter(), session.waited_s, self.rank
+            if task.shared is None:
+                ranks = range(task.world_size)
+                rank = bisect_right(
+                    ranks, slot, key=lambda x: cut(task.slots, task.world_size, x).stop
+                )
+            if self._run_as(body, run := Repeat(session, real, rank, slot)):
+                real.repeated += run.opinions.finish(is_own=False)
+            session.waited_s = waited_s + time.perf_counter() - began
 
-        If that cannot show that this worker is right, the proof fails. The leader then checks the
-        step by restoring the job from a checkpoint and replaying it.
-        """
-        run, own_rank = StandIn(self._session, real, rank), self.rank
-        self.rank = rank
+    def _run_as(self, body: Body, run: StandIn) -> bool:
+        """Returns False if the body fails, since the program may have only its own rank's data."""
+        own_rank, self.rank = self.rank, run.assignment.rank
         try:
             with suppress(OutOfReach):
                 body(Step(run, self._order, self._feed, self._preparers), run)
             run.end_packs()
         except JobFailed:
             raise
-        except Exception:  # The program may have only its own rank's data.
-            run.sent.fail(own_rank)
+        except Exception:
+            return False
         finally:
             self.rank = own_rank
             run.release()
-        if self._has_records(real) and not self._has_records(run):  # An epoch's short last batch.
-            run.sent.fail(own_rank)
+            if self._sharded:
+                self._sharded.forget(run)
+        return True
+
+    def _stand_in(self, body: Body, real: BodyRun, rank: int) -> Work:
+        """What `rank` contributes to this step, as this worker computes it.
+
+        If that cannot show that this worker is right, the proof fails. The leader then checks the
+        step by restoring the job from a checkpoint and replaying it.
+        """
+        run = StandIn(self._session, real, rank)
+        is_empty = self._has_records(real) and not self._has_records(run)  # A short last batch.
+        if not self._run_as(body, run) or is_empty:
+            run.sent.fail(self.rank)
         return run.sent
 
 

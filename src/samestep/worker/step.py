@@ -60,6 +60,11 @@ class Step:
         self._run.wait_for(name)
         return self._run.result(name)
 
+    def recheck(self) -> None:
+        """Has all of this step computed again, and compared between machines, before its commit."""
+        self._run.check_open()
+        self._run.is_flagged = True
+
     def lent_result(self, key: str) -> Any:
         """Like `result`, but an array is not copied. This is for `samestep.torch`."""
         self._run.wait_for(("", key))
@@ -169,6 +174,11 @@ class Part:
         if op not in OPS:
             raise UsageError(f"key {key!r}: op must be one of {', '.join(OPS)}, not {op!r}")
         self._give(name_of(key, group), array, op, group)
+
+    def recheck(self) -> None:
+        """As `Step.recheck`."""
+        self._run.check_open()
+        self._run.is_flagged = True
 
     def draft(self, key: str, length: int) -> PartialSum | None:
         """Begins a float32 vector to be summed, which is written piece by piece.

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from samestep.core.entries import LateMetrics, Machine, Policy, Record, Run, Start, Timing, View
 from samestep.core.errors import Exit
 from samestep.core.keepers import Keepers
+from samestep.core.messages.audits import Audit, Report
 from samestep.core.messages.evaluation import Answer, Ask, Grant
 from samestep.core.messages.metrics import MetricRows
 from samestep.core.messages.saving import Join, Saved, SavePlan
@@ -95,6 +96,8 @@ class Directive(Record, frozen=True, tag=True):
     may_save: bool = False  # A replay may have to write this step's checkpoint again.
     plan: SavePlan = SavePlan()  # For `save`.
     void: bool = False  # At a roll call: this step's results were spoilt, so forget them.
+    voids: int = 0  # Whenever this rises, likewise. See `AuditRecord`.
+    audit: Audit | None = None
 
 
 class HeartbeatReply(Record, frozen=True, tag=True):
@@ -258,6 +261,7 @@ class Vote(Record, frozen=True, tag=True):
     # By rank, the step at which a worker got its state. It has the earliest two that digested it.
     admitted_at: dict[int, int] = field(default_factory=dict)
     pieces: HeldPieces | None = None
+    audits: dict[int, Report] = field(default_factory=dict)  # By place.
 
 
 class Stall(Record, frozen=True):

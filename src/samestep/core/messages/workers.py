@@ -8,6 +8,7 @@ from samestep.core.blocks import Block
 from samestep.core.entries import Record, SourceFile, Start
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Action, ExitOrder, Findings, Reading
+from samestep.core.messages.audits import Duty, Report
 from samestep.core.messages.evaluation import Answer, Evaluated, Grant, Wanted
 from samestep.core.messages.gathering import BlobId
 from samestep.core.messages.meeting import Meet, Met
@@ -33,6 +34,7 @@ class Assignment(Record, frozen=True):
     shared: Spans | None = None  # With `balance`, the machine's slots, which its workers claim.
     all_work: bool = False  # With `balance`, whether every rank of the job gets a slot.
     hashes: bool = False  # Hash what slot 0 contributes, if it comes to this worker.
+    duty: Duty | None = None
 
 
 class Slots(Record, frozen=True, tag=True):
@@ -165,6 +167,7 @@ class Done(Record, frozen=True, tag=True):
     findings: Findings
     read_us: int
     compute_us: int
+    report: Report | None = None
 
 
 class Donation(Record, frozen=True, tag=True):

@@ -11,10 +11,12 @@ again.
 """
 
 import math
+from functools import cached_property
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from samestep.core.entries import Record, digest_of, encode
 from samestep.core.reduce import arithmetic
@@ -68,6 +70,12 @@ class Pack:
         self.specs = frozenset(place.spec for place in self.places.values())
         bounds = np.array([place[1:] for place in self.places.values()], np.uint64)
         self.bounds = bounds * self.spec.result_dtype.itemsize  # Each key's bytes in the result.
+
+    @cached_property
+    def is_filled(self) -> NDArray[np.bool_]:
+        """For each element, whether it is a key's. Those between two keys may hold anything."""
+        edges = self.bounds.astype(np.intp).ravel() // self.spec.result_dtype.itemsize
+        return np.repeat(np.arange(len(edges)) % 2 == 0, np.diff(edges, append=self.spec.shape))
 
     def itemsize(self, span: Span) -> int:
         """The bytes of one element, in a contribution that is the sum of these leaves."""

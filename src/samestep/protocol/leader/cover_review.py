@@ -45,6 +45,8 @@ class CoverReview:
         if len(agents) < 2 or not cover.is_on(step) or cover.recalls(step) or self._left:
             return None
         work = cover.work(step) + _CHECKPOINT_STEPS * (term.checkpoint_schedule.step is not None)
+        if (audit := term.directive.audit) and audit.repeats:
+            work += audit.auditors
         if not (overdue_s := lateness.overdue_s(now - self._opened_at, work=work)):
             return None
         if self._poll is not None:

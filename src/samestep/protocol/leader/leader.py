@@ -9,7 +9,7 @@ committed, which `consensus.lineage` relies on. The leader is always in one of t
     RollCall    a View                                  Running, at the view's first step
     Running     a Commit                                Running, at the next step
     Running     a Start, Checkpoint or Finish           Running, at the same step
-    Running     a Break, a Trial or a Finding           RollCall
+    Running     a Break, Trial, Doubt or Finding        RollCall
     Running     a fault, lateness, a resize or a notice RollCall
     either      a Halt                                  RollCall, with nobody until the next Run
 
@@ -23,6 +23,7 @@ from samestep.core.entries import (
     Checkpoint,
     Commit,
     Compared,
+    Doubt,
     Entry,
     Evaluation,
     Finding,
@@ -190,6 +191,9 @@ class Leader:
                 running.refresh()
             case Break(), _:
                 self._end_view(EndOfView("the program left its loop", planned=True))
+            case Doubt() as doubt, _:
+                reason = f"to compute step {doubt.step} again, since {doubt.cause}"
+                self._end_view(EndOfView(reason, planned=True))
             case Trial(), Running() as running:
                 self._end_view(running.reason_for_trial())
             case Finding() as finding, _:

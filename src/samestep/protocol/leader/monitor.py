@@ -8,6 +8,7 @@ from samestep.core.messages.agents import Action, Evict, Heartbeat
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.layout import contributors
 from samestep.protocol.leader import proofs
+from samestep.protocol.leader.audits import extra_s
 from samestep.protocol.leader.notices import closing_words
 from samestep.protocol.leader.recovery import latest_restore, newest_checkpoint, slow_donor
 from samestep.protocol.leader.stalls import diagnose, suspects
@@ -178,9 +179,10 @@ class Monitor:
             heartbeats = _without_waits(heartbeats)
         counts = term.directive.counts if term.directive.action is Action.RUN else None
         places = (at for at, count in enumerate(counts or ()) if self._view.shards and not count)
+        policy = term.roster.policy
         if miss := term.deadlines.review(
             heartbeats,
-            term.roster.policy,
+            replace(policy, deadline_s=policy.deadline_s + extra_s(term)),
             everyone=everyone,
             cold=cold,
             saving=saving,

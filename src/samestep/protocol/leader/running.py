@@ -16,6 +16,7 @@ from samestep.core.messages.agents import (
 from samestep.protocol.agreement import Agreement
 from samestep.protocol.layout import among_contributors, may_leave_one, vote_heads
 from samestep.protocol.leader import carried, departures, entering, proofs, shards, survivor
+from samestep.protocol.leader.audits import Audits
 from samestep.protocol.leader.closing import REPLAYED, close_step
 from samestep.protocol.leader.commits import state_check
 from samestep.protocol.leader.cover import Cover
@@ -32,6 +33,7 @@ class Running:
     def __init__(self, term: Term, cover: Cover, view: View) -> None:
         self._term, self._cover, self._view = term, cover, view
         self._monitor = Monitor(term, view)
+        self._audits = Audits(term, view)
         self._stopping = Stopping(term, view)
         self._admitting = self._nears_stop = self._resizing = self._resize_is_due = False
         self._heirs_are_ready = False  # Those that take the places of machines with notice.
@@ -153,6 +155,8 @@ class Running:
             slots = term.directive.slots
             if term.directive.action is Action.RUN and not self._tally.holds_each_once(slots):
                 return EndOfView(f"a slot of step {self._tally.step} was not computed exactly once")
+            if objection := self._audits.judge(self._tally):
+                return objection
             if self._marks and survivor.moves_mark(term, self._tally):
                 return Matched(self._tally.step, state_check(self._tally, term.history))
             self._tally.checked &= not self._cover.owes_passes
@@ -167,6 +171,8 @@ class Running:
                 resizing=self._resizing,
                 self_test=testing,
             )
+            if isinstance(closed, Commit):
+                closed = self._audits.stamped(closed, self._tally)
             if isinstance(closed, Commit) and (written := self._tally.findings.written):
                 new = (name for name in written if name not in term.history.written)
                 closed = replace(closed, written=tuple(new))
@@ -396,6 +402,7 @@ class Running:
         term, history, policy = self._term, self._term.history, self._term.roster.policy
         ends = term.stop_requested or (policy.until is not None and step + 1 >= policy.until)
         is_plain = step != history.limit and step != self._self_test_step
+        is_plain &= not (history.audits.is_disputed and step == history.cursor)
         return ends or not is_plain or history.skips(step) or policy.keeps(step)
 
     def _open(self, step: int) -> Directive:
@@ -449,6 +456,7 @@ class Running:
         cover, routing = self._cover, term.routing_choice.routing
         slots = recorded.slots if recorded else history.slots
         term.pace.fit_slots(slots, term.routing_choice.sides)
+        is_busy = bool(self._counts) or self._witness is not None
         return Directive(
             term.directive.term,
             0,
@@ -487,6 +495,8 @@ class Running:
             written=history.written,
             reading=history.reading,
             held_back=cover.held_back,
+            voids=history.audits.voids,
+            audit=self._audits.order(step, is_busy=is_busy) if action is Action.RUN else None,
             may_save=policy.keeps(step)
             or step in history.retention.kept
             or step == history.old_end,

@@ -13,9 +13,11 @@ from msgspec.structs import replace
 
 from samestep.core.entries import Start
 from samestep.core.messages.agents import Action, Directive, Trust
+from samestep.core.messages.audits import Duty
 from samestep.core.messages.workers import Assignment, GiveDigests, Go, SlotClaim, Slots
 from samestep.core.order.steps import slots_at
 from samestep.core.reduce.tree import Span, Spans, cut, size
+from samestep.protocol.audit_plan import duty_of
 from samestep.protocol.layout import MachineLayout
 from samestep.protocol.member.local_workers import LocalWorkers
 from samestep.protocol.member.worker import Worker
@@ -85,6 +87,7 @@ class Assignments:
         stands_in = layout.survivor is not None
         self._lingers = directive.lingers
         must_check, resumes = claims and fresh and check, fresh
+        duties = self._duties(directive, layout)
         due: list[tuple[Worker, Assignment]] = []
         kept: list[tuple[Worker, Assignment]] = []
         for worker in workers:
@@ -103,6 +106,7 @@ class Assignments:
                 layout.slots_by_local_rank[worker.local_rank] if claims or stands_in else None,
                 claims and layout.all_work,
                 hashes=hashes or (claims and worker is chosen and proof is not None),
+                duty=duties.get(worker),
             )
             unchecked = must_check and worker.run and not worker.run.checks
             is_unfit = unchecked or (resumes and worker.run and worker.run.is_spent)
@@ -180,6 +184,16 @@ class Assignments:
             else:  # It may contribute only after its loop, so there is nothing to wait for.
                 self._port.workers.send(worker.local_rank, worker.run.close())
 
+    def _duties(self, directive: Directive, layout: MachineLayout) -> dict[Worker, Duty]:
+        """The last workers have the fewest slots of their own, so they are the first to repeat."""
+        if not (directive.audit and directive.audit.repeats):
+            return {}
+        duty, workers = duty_of(layout, directive.audit), self._local_workers.present[::-1]
+        return {
+            worker: replace(duty, repeated=duty.repeated[at :: len(workers)])
+            for at, worker in enumerate(workers)
+        }
+
     def _idle(self, worker: Worker, world_size: int, *, proves: bool) -> Assignment:
         """A replay passes no step without this machine's vote, so it has had that step's order."""
         assert worker.step is not None and worker.start is not None
@@ -230,10 +244,11 @@ def _serves(old: Assignment, new: Assignment) -> bool:
     """Whether a run of `old` will do for `new`.
 
     It will even if its proof is no longer wanted, or its machine has been given further slots. No
-    run is repeated for the digests that a follower wants, since a later step's serve as well.
+    run is repeated for the digests that a follower or a sample wants: a later step's serve as well.
     """
     if old.shared and new.shared and all(_within(span, new.shared) for span in old.shared):
         old = replace(old, shared=new.shared)
+    old = replace(old, duty=new.duty)
     return new in (old, replace(old, proof=None, hashes=new.hashes))
 
 

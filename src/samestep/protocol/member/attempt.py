@@ -14,6 +14,7 @@ from typing import Any, NamedTuple
 from samestep.core.entries import Timing
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import ResultList, Stall, Trust, Vote
+from samestep.core.messages.audits import Report
 from samestep.core.messages.workers import Contribution, Done, Result, Waiting
 from samestep.core.reduce import arithmetic, packing, tree
 from samestep.core.reduce.combine import Bytes
@@ -25,6 +26,7 @@ from samestep.protocol.leader.stalls import SAMPLED_KEYS
 from samestep.protocol.member.backlog import Backlog
 from samestep.protocol.member.exchange import Exchange
 from samestep.protocol.member.following.parcels import Item
+from samestep.protocol.member.gauge import Gauge
 from samestep.protocol.member.held_results import HeldResults, Outcome
 from samestep.protocol.member.local_workers import LocalWorkers
 from samestep.protocol.member.packs import Packs
@@ -67,8 +69,9 @@ class Attempt:
         self.for_followers: list[Item] = []  # With `balance`, the results that reach every rank.
         self.exchange = Exchange(port, plans, step, self._reduced)
         self.packs = Packs(port.network, layout, step, self.exchange, self._pack_reduced, backlog)
+        self.gauge = Gauge(port, layout, self.try_vote)
         self.shards = ShardedStep(
-            port, local_workers, pieces, plans, self.exchange, backlog, self._reduced
+            port, local_workers, pieces, plans, self.exchange, backlog, self.gauge, self._reduced
         )
         self.accepts = self.shards.accepts
         self._port, self._local_workers = port, local_workers
@@ -104,6 +107,7 @@ class Attempt:
         self._backlog.clear()
         self.exchange.close()
         self.shards.close()
+        self.gauge.close()
         del self.packs
 
     def began(self, worker: Worker) -> None:
@@ -159,7 +163,7 @@ class Attempt:
             return
         workers = self._local_workers.voters
         dones = [worker.run.done for worker in workers if worker.run and worker.run.done]
-        if not self._local_workers.present or len(dones) < len(workers):
+        if not self._local_workers.present or len(dones) < len(workers) or not self.gauge.is_ready:
             return
         if self._is_short and any(done.findings.names for done in dones):
             return  # A resume from that checkpoint would skip those passes.
@@ -174,6 +178,10 @@ class Attempt:
         own.held[self.layout.place] = tuple(held)
         own.late_metrics = dict(self._local_workers.late_metrics)
         own.pieces = self.shards.for_vote()
+        if (reports := [done.report for done in dones if done.report]) or self.gauge.squares:
+            opinions = tuple(opinion for each in reports for opinion in each.opinions)
+            is_flagged = any(each.is_flagged for each in reports)
+            own.audits[self.layout.place] = Report(opinions, is_flagged, self.gauge.squares)
         own.delivered = self._local_workers.delivered
         own.lagging = any(x.absent and x.step is not None for x in self._local_workers.all)
         busy_us = max((each.read_us + each.compute_us for each in dones), default=0)
@@ -295,6 +303,7 @@ class Attempt:
                 return
         if not spec.internal:
             self._held.add(outcomes)
+            self.gauge.add_result(spec, result.data, result.listing)
         self._completed_at = self._port.now()
         self._complete |= result.names
         if self.layout.counts is not None and not spec.members:

@@ -32,6 +32,7 @@ class Directives:
         self._context, self._port = context, context.port
         self._heartbeats, self._steps = heartbeats, steps
         self._has_served = False  # A spare deletes nothing: its folders may be another job's.
+        self._voids = 0  # The most that it has heard of. See `Directive`.
 
     def receive(self, message: FromLeader) -> None:
         context = self._context
@@ -95,7 +96,8 @@ class Directives:
         attempt = context.attempt
         if attempt is not None and attempt.vote is not None and directive.step > context.step:
             self._steps.commit(attempt, replayed=old.replayed)
-        if directive.void:
+        if directive.void or directive.voids > self._voids:
+            self._voids = max(self._voids, directive.voids)
             self._steps.void()
         self._steps.advance()
         context.meetings.review()  # A new view or the self-test may have replaced a worker.

@@ -86,10 +86,10 @@ class Steps:
 
     def void(self) -> None:
         """An odd machine had a part in this step's results, which bodies may have used."""
-        self._earlier = {}
+        self._earlier, self._earlier_ahead = {}, (0, {})
         for worker in self._context.local_workers.all:
-            if worker.run is not None and not worker.run.follows:
-                worker.run.is_spent = True
+            if worker.own_run is not None and not worker.own_run.follows:
+                worker.own_run.is_spent = True
 
     def advance(self) -> None:
         """Does whatever has become possible. Calling it too often does no harm."""
@@ -318,6 +318,7 @@ class Steps:
                 Backlog(self._port, context.note_progress),
                 lambda: self.checkpoints.holds_vote,
             )
+            attempt.gauge.is_on = directive.audit is not None
             attempt.shards.has_copy = lambda: bool(context.transfer and context.transfer.has_copy)
             attempt.shards.doubts = step == view.start or directive.witness is not None
         saves_soon = (

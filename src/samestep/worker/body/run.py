@@ -14,8 +14,10 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from samestep.core.entries import Opinion
 from samestep.core.errors import UsageError
 from samestep.core.messages.agents import Findings
+from samestep.core.messages.audits import Report
 from samestep.core.messages.shards import Room, RoomWanted, ToHolder
 from samestep.core.messages.workers import (
     Committed,
@@ -49,6 +51,7 @@ from samestep.transport.memory import Bytes
 from samestep.worker.body import threads
 from samestep.worker.body.crossing import Crossing, DeviceSubtrees, crosses
 from samestep.worker.body.holding import Holding
+from samestep.worker.body.opinions import Opinions
 from samestep.worker.body.packer import unpack
 from samestep.worker.body.rows import Rows
 from samestep.worker.body.sorter import Sorter
@@ -86,6 +89,9 @@ class BodyRun:
         self.rounds_pieces = False  # See `Sharding`.
         self.before_slot: Callable[[int], None] | None = None
         self.work = Work() if go.assignment.hashes else None  # What slot 0 contributes.
+        self.opinions = Opinions(go.assignment.duty.hashed if go.assignment.duty else ())
+        self.repeated: list[Opinion] = []  # On other machines' slots.
+        self.is_flagged = False  # See `Report`.
         self._session, self._number = session, go.run
         self._lock = threading.RLock()
         self._threads, self._news = threads.Threads(), threading.Condition(self._lock)
@@ -187,6 +193,8 @@ class BodyRun:
                 array = array if crosses(tensor, size) else as_array(array)
             if self.work is not None and not slot:
                 self.work.add(name, as_array(array).ravel().view(np.uint8))
+            if slot in self.opinions:
+                self.opinions.add(slot, name, as_array(array))
             if packing.is_small(op, size):
                 series, field = (name[0], members, len(leaves)), (name[1], array.shape, tensor)
                 self._sorter.add(slot, (series, op, dtype), field, array)
@@ -213,6 +221,8 @@ class BodyRun:
             assert isinstance(parts, Subtrees)
             if values is not None and self.work is not None and not slot:
                 self.work.add(spec.name, values.view(np.uint8))
+            if values is not None and slot in self.opinions:
+                self.opinions.add(slot, spec.name, values)
             if values is None:
                 parts.skip(slot)
             elif own is None:
@@ -230,7 +240,7 @@ class BodyRun:
         with self._lock:
             self.check_open()
             flushes = not sys.float_info.min / 2
-            hashed = self.work is not None and not slot
+            hashed = (self.work is not None and not slot) or slot in self.opinions
             if hashed or flushes or not SMALL_BYTES <= 4 * length <= MAX_BYTES:
                 return None
             self._given["", key].add(slot)
@@ -248,6 +258,7 @@ class BodyRun:
     def wait_for(self, name: Name) -> None:
         with self._lock:
             self.check_open()
+            self.opinions.end_stage()
             while self._more_results and name not in self._results:
                 self._receive()
             if name not in self._results and threads.others():
@@ -298,7 +309,9 @@ class BodyRun:
             self._sums.clear()
             self._buffers.clear()
             read_us, compute_us = round(self.read_s * 1e6), round((busy_s - self.read_s) * 1e6)
-            self._session.queue(Done(self._number, findings, read_us, compute_us))
+            opinions = (*self.opinions.finish(is_own=True), *self.repeated)
+            report = Report(opinions, self.is_flagged) if opinions or self.is_flagged else None
+            self._session.queue(Done(self._number, findings, read_us, compute_us, report))
             while not isinstance(self._receive(), Committed):
                 pass
 

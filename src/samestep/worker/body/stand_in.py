@@ -27,15 +27,15 @@ class OutOfReach(BaseException):
 class StandIn(BodyRun):
     """Runs as `rank`, and reads the results of `real`, this worker's own run of the same step.
 
-    It computes slot 0 alone if that is hashed by itself, as it always is with `balance`.
+    It computes `slot` alone if given, or slot 0 if that is hashed by itself, as with `balance`.
     """
 
-    def __init__(self, session: Session, real: BodyRun, rank: int) -> None:
-        is_whole = real.assignment.shared is None and not real.assignment.hashes
-        first = None if is_whole else Slots(0, ((0, 1),), last=True)
-        super().__init__(
-            session, Go(0, replace(real.assignment, rank=rank, hashes=False), first=first)
-        )
+    def __init__(self, session: Session, real: BodyRun, rank: int, slot: int | None = None) -> None:
+        if slot is None and (real.assignment.shared is not None or real.assignment.hashes):
+            slot = 0
+        first = None if slot is None else Slots(0, ((slot, slot + 1),), last=True)
+        assignment = replace(real.assignment, rank=rank, hashes=False, duty=None)
+        super().__init__(session, Go(0, assignment, first=first))
         self.sent = Work()
         # Packs that differ between slots would be added up otherwise than the witness's were.
         self._sorter = Sorter(real.assignment.step, session.pool, sorts=True)
@@ -51,9 +51,7 @@ class StandIn(BodyRun):
         members: tuple[tuple[int, int], ...],
         leaves: range,
     ) -> None:
-        near = self._real.assignment.shared or self._real.held.spans
-        if any(max(a[0], b[0]) < min(a[1], b[1]) for a in near for b in members):
-            self._reachable.add(name[0])
+        self._note_group(name, members)
         super().contribute(slot, name, value, op, members, leaves)
 
     def end_packs(self) -> None:
@@ -74,6 +72,11 @@ class StandIn(BodyRun):
 
     def result(self, name: Name, *, lent: bool = False) -> Any:
         return self._real.result(name, lent=lent)
+
+    def _note_group(self, name: Name, members: tuple[tuple[int, int], ...]) -> None:
+        near = self._real.assignment.shared or self._real.held.spans
+        if any(max(a[0], b[0]) < min(a[1], b[1]) for a in near for b in members):
+            self._reachable.add(name[0])
 
     def _sender(self, spec: Spec, listing: bytes) -> Callable[[Span, Bytes], None]:
         return partial(self.sent.add_sent, spec, listing)

@@ -101,6 +101,8 @@ class Preparers:
             return None  # It has no records.
         wanted = [place, *islice(self._after(place, held), _PARTS_AHEAD * self._count)]
         with self._lock:
+            if not held:  # An audit's slot must not displace those that are on their way.
+                wanted += (each for each in self._tasks if each.step > place.step)
             self._tasks = {
                 each: self._tasks.get(each) or self._begin(each, held) for each in wanted
             }

@@ -128,6 +128,9 @@ class Link:
         found = self._gradients.get(run) or Gradients(run, self.weights, pool, self._usual)
         return self._gradients.setdefault(run, found)
 
+    def forget(self, run: StandIn) -> None:
+        self._gradients.pop(run, None)
+
     def end_run(self) -> None:
         self._usual = next((x.used for x in self._gradients.values() if x.used), self._usual)
         self._gradients, self.holder.update = {}, None

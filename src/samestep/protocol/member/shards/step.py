@@ -41,6 +41,7 @@ from samestep.core.shards.specs import (
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.member.backlog import Backlog
 from samestep.protocol.member.exchange import Exchange
+from samestep.protocol.member.gauge import Gauge
 from samestep.protocol.member.local_workers import LocalWorkers
 from samestep.protocol.member.plans import Plans
 from samestep.protocol.member.shards.gate import Gate
@@ -64,13 +65,14 @@ class ShardedStep:
         plans: Plans,
         exchange: Exchange,
         backlog: Backlog,
+        gauge: Gauge,
         on_result: Callable[[Spec, Bytes, int], None],
     ) -> None:
         self.doubts = False  # Whether every holder tries the update, since an owner may be new.
         self.has_copy: Callable[[], bool] = lambda: False  # Of the state, for new workers.
         self._port, self._local_workers, self._pieces = port, local_workers, pieces
         self._layout, self._exchange, self._backlog = plans.layout, exchange, backlog
-        self._plans = plans
+        self._plans, self._gauge = plans, gauge
         self._made: tuple[Sums, Gate] | None = None
         self._on_result, self._step = on_result, pieces.step
         self._sums: dict[int, Bytes] = {}
@@ -171,6 +173,8 @@ class ShardedStep:
             self._review_weights()
         else:
             self._sums[spec.piece] = data
+            if self._plans.holders(spec.piece)[0] == self._layout.place:
+                self._gauge.add(spec.dtype, data.view(spec.result_dtype))
             if spec.piece in self._unsquared:
                 self._square(spec.piece)
 

@@ -1,0 +1,106 @@
+"""What the ledger says of audits so far. `protocol.leader.audits` decides from this alone."""
+
+from collections import deque
+from math import isfinite
+
+from msgspec.structs import replace
+
+from samestep.core.entries import (
+    Cause,
+    Commit,
+    Doubt,
+    Entry,
+    Finding,
+    Fork,
+    Halt,
+    Machine,
+    Start,
+    StateSource,
+    View,
+)
+
+# A machine that is wrong one time in four passes so many audits once in 10,000 times.
+PASSES_FOR_SOUND = 32
+RECENT_STEPS = 32
+MOST_FALSE_ALARMS = 3  # Of each cause in a row,
+_STEPS_FOR_AN_ALARM = 500  # and then one in so many steps. Each costs two.
+
+
+class AuditRecord:
+    def __init__(self) -> None:
+        self.credit = 0.0  # See `Audited`.
+        self.turn = 0
+        self.voids = 0  # How many attempts have been thrown away for their results.
+        self.doubt: Doubt | None = None  # It is set until its step is committed.
+        self.is_disputed = False  # Whether that awaits a third opinion.
+        self.is_waived = False  # See `Audited`.
+        self.held: tuple[int, ...] = ()  # Likewise.
+        self.norms: dict[str, deque[float]] = {}  # The latest finite ones, by dtype.
+        self._is_on = False
+        self._cursor = 0
+        self._machines: tuple[Machine, ...] = ()
+        # By a machine's home, the step at which it came, and then each whose audit it passed.
+        self._passes: dict[str, deque[int]] = {}
+        self._repaid_at: dict[Cause, int] = {}  # When its false alarms are made up for.
+
+    @property
+    def sound_at(self) -> int | None:
+        """The oldest `sound_at_of` any member. None if the last commit was not open to audits."""
+        return min(map(self.sound_at_of, self._machines), default=None) if self._is_on else None
+
+    def sound_at_of(self, machine: Machine) -> int:
+        """Should the machine compute a wrong slot now, its work from this step on is in doubt."""
+        return self._passes[machine.home][0]
+
+    def may_raise(self, cause: Cause) -> bool:
+        owed_steps = self._repaid_at.get(cause, 0) - self._cursor
+        return owed_steps <= (MOST_FALSE_ALARMS - 1) * _STEPS_FOR_AN_ALARM
+
+    def apply(self, entry: Entry) -> None:
+        match entry:
+            case Commit():
+                self._note_commit(entry)
+            case View():
+                self._machines = entry.machines
+                for machine in entry.machines:
+                    self._passes.setdefault(machine.home, deque([self._cursor], PASSES_FOR_SOUND))
+                if entry.source is StateSource.FRESH:  # The first state may be another.
+                    self._drop_doubt()
+                # A retry that is audited whole need not match an attempt that never was.
+                audits_all = entry.policy is not None and entry.policy.audit == 1
+                self.voids += bool(self.doubt or (audits_all and entry.machines[1:]))
+            case Doubt():
+                self.doubt, self.is_disputed = entry, entry.cause is Cause.DISPUTE
+            case Finding():
+                self.doubt = self.doubt and replace(self.doubt, digest=None)
+                self.is_disputed = False
+                self.voids += 1
+            case Halt():
+                self._drop_doubt()
+            case Start():
+                self._drop_doubt()
+                self.is_waived = False
+            case Fork():
+                self._drop_doubt()
+                self._machines, self._passes = (), {}
+
+    def _drop_doubt(self) -> None:
+        self.doubt, self.is_disputed = None, False
+
+    def _note_commit(self, commit: Commit) -> None:
+        if (doubt := self.doubt) and doubt.digest == commit.digest:
+            since = max(self._repaid_at.get(doubt.cause, 0), commit.step)
+            self._repaid_at[doubt.cause] = since + _STEPS_FOR_AN_ALARM
+        self._drop_doubt()
+        self._cursor, self._is_on = commit.step + 1, commit.audited is not None
+        if (audited := commit.audited) is None:
+            return
+        self.turn += bool(audited.passed)
+        self.credit, self.is_waived = audited.credit, audited.is_waived
+        self.held = audited.held or self.held
+        for dtype, norm in audited.norms.items():
+            if isfinite(norm):
+                self.norms.setdefault(dtype, deque(maxlen=RECENT_STEPS)).append(norm)
+        for machine, count in zip(self._machines, audited.passed, strict=False):
+            if count:
+                self._passes[machine.home].append(commit.step)

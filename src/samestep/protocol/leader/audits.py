@@ -1,0 +1,221 @@
+"""Has slots computed again on other machines, and compares them before the commit.
+
+    The votes show                      The ledger gets     The step is then run again
+    nothing amiss                       the commit
+    an odd sum, or the program's flag   a `Doubt`           with every slot on two machines
+    two opinions that differ            a `Doubt`           with every slot on three
+    in that retry, an outvoted machine  a `Finding`         on two, once `suspects` lets it
+    in that retry, no clear majority    a halt
+
+Each step adds the job's fraction of its slots to a credit, and an audit is made once that pays for
+a slot on every worker. All of it follows from the ledger, so a new leader goes on alike. See
+journal/audit.md.
+"""
+
+from collections import Counter
+from math import isfinite, sqrt
+
+from msgspec.structs import replace
+
+from samestep.core.carried import READ
+from samestep.core.entries import (
+    Audited,
+    Cause,
+    Commit,
+    Doubt,
+    Finding,
+    Recover,
+    View,
+    Wrong,
+    digest_of,
+)
+from samestep.core.errors import Exit
+from samestep.core.messages.agents import Action
+from samestep.core.messages.audits import Audit
+from samestep.core.reduce.tree import size
+from samestep.protocol.halt import MustHalt
+from samestep.protocol.layout import contributors
+from samestep.protocol.leader import suspects, verdicts
+from samestep.protocol.leader.term import Term
+from samestep.protocol.leader.verdicts import Said
+from samestep.protocol.tally import Tally
+
+DEFAULT_FRACTION = 0.01
+SPIKE = 4  # An odd norm is over so many times the largest recent one,
+_LEAST_NORMS = 8  # of at least so many.
+_MOST_DISPUTES = 64  # The slots whose opinions a `Doubt` keeps.
+_NO_REPEATS = Audit()
+
+
+class Audits:
+    def __init__(self, term: Term, view: View) -> None:
+        self._term, self._view, self._record = term, view, term.history.audits
+        self._world_size = view.world_size
+
+    def order(self, step: int, *, is_busy: bool) -> Audit | None:
+        """For a step that is run. None is sampled if it `is_busy` with new workers."""
+        history, record = self._term.history, self._record
+        if step < history.cursor or history.start is None:
+            return None
+        if record.doubt:
+            return Audit(0, record.turn, is_whole=True, auditors=1 + record.is_disputed)
+        if not (fraction := self._fraction):
+            return None
+        if fraction == 1:
+            return Audit(0, record.turn, is_whole=True)
+        rounds = 0 if is_busy else int(self._credit / self._round_cost + 1e-9)
+        return Audit(rounds, record.turn) if rounds else _NO_REPEATS
+
+    def judge(self, tally: Tally) -> Doubt | Finding | None:
+        """The entry that takes the place of the step's commit, if any. Raises `MustHalt`."""
+        term, record = self._term, self._record
+        is_new = term.directive.action is Action.RUN and not term.directive.replayed
+        # A proof that fails is settled by a trial.
+        if not is_new or tally.dispute or not (tally.audits or record.doubt):
+            return None
+        if self._is_unasked and READ in tally.findings.saved and not record.doubt:
+            return None
+        slots = self._opinions(tally)
+        if record.doubt and record.is_disputed:
+            return self._decide(tally, record.doubt, slots)
+        disputed = [x for x in slots.values() if verdicts.first_difference(x) is not None]
+        if disputed and len(self._view.machines) < 3:
+            raise self._halt(disputed[0], " The job has no third machine to tell which is right.")
+        if disputed:
+            said = (each for slot in disputed[:_MOST_DISPUTES] for each in slot)
+            return Doubt(tally.step, Cause.DISPUTE, _digest(tally), term.port.date(), tuple(said))
+        is_checked = record.doubt or (term.directive.audit and term.directive.audit.is_whole)
+        if not is_checked and len(tally.machines) > 1 and (cause := self._oddness(tally)):
+            return Doubt(tally.step, cause, _digest(tally), term.port.date())
+        return None
+
+    def stamped(self, commit: Commit, tally: Tally) -> Commit:
+        """The commit, with what the step's audit has shown."""
+        audit, record = self._term.directive.audit, self._record
+        if audit is None:
+            return commit
+        machines, following = self._view.machines, self._term.directive.following
+        sizes = (size(tally.held[place]) for place in range(len(tally.held)))
+        held = tuple(0 if each.id in following else next(sizes) for each in machines)
+        credit = min(max(self._credit - audit.rounds * self._round_cost, 0), self._most_credit)
+        audited = Audited(credit, _norms(tally), held if held != record.held else ())
+        if audit.repeats:
+            slots = self._opinions(tally).values()
+            passed = Counter(map(verdicts.has_passed, slots))
+            differs = any(verdicts.first_difference(each) is not None for each in slots)
+            assert self._is_unasked or not differs
+            audited = replace(audited, passed=tuple(passed[x] for x in machines), is_waived=differs)
+        if audited.is_waived:
+            self._term.port.warn(
+                f"step {commit.step}: a slot's bits depend on the rank that computes it, so from "
+                "now on no slot is audited, and a machine that computes wrongly will be missed"
+            )
+        elif (doubt := record.doubt) and doubt.digest not in (None, commit.digest):
+            self._term.port.warn(
+                f"step {commit.step} was computed again, since {doubt.cause}, and came out "
+                "otherwise. Two machines agree on each slot now, and only that is committed. Some "
+                "machine has erred once, and it is not known which"
+            )
+        return replace(commit, audited=audited)
+
+    @property
+    def _is_unasked(self) -> bool:
+        """Whether the user has not said that any rank may compute any slot."""
+        policy = self._term.roster.policy
+        return policy.audit is None and not (self._term.balances or policy.pool)
+
+    @property
+    def _is_barred(self) -> bool:
+        policy = self._term.roster.policy
+        return policy.audit == 0 or policy.recover is Recover.ORIGIN or not self._view.machines[1:]
+
+    @property
+    def _fraction(self) -> float:
+        history, asked = self._term.history, self._term.roster.policy.audit
+        if self._is_barred:
+            return 0
+        if asked is not None:
+            return asked
+        if self._is_unasked:  # Two machines could not tell a rank's own data from a fault.
+            has_own_data = self._record.is_waived or READ in history.checks.saved
+            if has_own_data or len(self._view.machines) < 3:
+                return 0
+        return DEFAULT_FRACTION if self._term.balances or history.sharding else 0
+
+    @property
+    def _credit(self) -> float:
+        return self._record.credit + self._fraction * self._term.history.slots
+
+    @property
+    def _most_credit(self) -> float:
+        return self._term.history.slots + self._round_cost
+
+    @property
+    def _round_cost(self) -> float:
+        """In slots, what it takes from the job that all wait while each worker repeats one."""
+        history, members = self._term.history, self._term.members
+        slowness = (each for agent, each in history.pacing.slowness.items() if agent in members)
+        return min(history.slots, self._world_size) * max([1.0, *slowness])
+
+    def _opinions(self, tally: Tally) -> dict[int, list[Said]]:
+        voters = contributors(self._view, self._term.directive.following)
+        reports = sorted(tally.audits.items())
+        return verdicts.by_slot((voters[at], x) for at, each in reports for x in each.opinions)
+
+    def _oddness(self, tally: Tally) -> Cause | None:
+        record = self._record
+        if any(each.is_flagged for each in tally.audits.values()):
+            return None if self._is_barred or record.is_waived else Cause.FLAG
+        for dtype, norm in _norms(tally).items():
+            recent = record.norms.get(dtype, ())
+            is_spike = len(recent) >= _LEAST_NORMS and norm > SPIKE * max(recent) > 0
+            cause = Cause.SPIKE if isfinite(norm) else Cause.NOT_FINITE
+            if (is_spike or not isfinite(norm)) and record.may_raise(cause):
+                return cause
+        return None
+
+    def _decide(self, tally: Tally, doubt: Doubt, now: dict[int, list[Said]]) -> Finding | None:
+        before = verdicts.by_slot(doubt.opinions)
+        verdict = verdicts.weigh(now, before)
+        if verdict.blames_program:
+            if self._is_unasked and doubt.digest == _digest(tally):
+                return None  # Each rank has repeated its own bits.
+            first = next(iter(before.values()))
+            raise self._halt(first, " A third opinion did not single out a machine.")
+        for machine, slot in verdict.outvoted.items():
+            said = before.get(slot) or now[slot]
+            other = next(each for each in said if each[0] != machine)
+            reason = self._halt([(machine, other[1]), other], "").exit_order.reason
+            sound_at = self._record.sound_at_of(machine)
+            return suspects.convict(self._term, machine, Wrong.SLOT, sound_at, reason)
+        return None
+
+    def _halt(self, said: list[Said], remark: str) -> MustHalt:
+        (first, opinion), (second, _), *_ = said
+        return MustHalt(
+            Exit.NOT_REPRODUCIBLE,
+            f"step {self._term.directive.step}: in an audit, the machines at {first.address} and "
+            f"{second.address} computed different bits for slot {opinion.slot}.{remark} Either "
+            "hardware is faulty, or the step function is not deterministic, or depends on its rank "
+            "or on something that is missing from `state`. `--audit 0` turns audits off.",
+        )
+
+
+def extra_s(term: Term) -> float:
+    """How much longer than the others a rank may compute at this step, for its part in an audit."""
+    audit, commits = term.directive.audit, term.history.recent_commits
+    if not (audit and audit.repeats and commits):
+        return 0.0
+    return audit.auditors * (commits[-1].timing.read_us + commits[-1].timing.compute_us) / 1e6
+
+
+def _digest(tally: Tally) -> int:
+    return digest_of([each.digest for each in tally.results()])
+
+
+def _norms(tally: Tally) -> dict[str, float]:
+    squares: dict[str, float] = {}
+    for report in tally.audits.values():
+        for dtype, value in report.squares.items():
+            squares[dtype] = squares.get(dtype, 0.0) + value
+    return {dtype: sqrt(value) for dtype, value in squares.items()}

@@ -1,0 +1,77 @@
+"""Weighs the machines' opinions on a step's slots.
+
+Two opinions are compared at the stages that both have. What a slot gives after it has read a result
+depends on that result, so opinions of two attempts may differ though both machines are sound. A
+machine is therefore *outvoted* only by one that differed from it in the same attempt, and whose
+bits another machine has given too.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
+
+from samestep.core.entries import Machine, Opinion
+
+Said = tuple[Machine, Opinion]
+
+
+@dataclass
+class Verdict:
+    outvoted: dict[Machine, int] = field(default_factory=dict)  # Each with a wrong slot.
+    upheld: set[Machine] = field(default_factory=set)
+    undecided: list[int] = field(default_factory=list)  # The slots that have no majority.
+    machines: set[Machine] = field(default_factory=set)  # All that gave an opinion.
+
+    @property
+    def blames_program(self) -> bool:
+        """Whether faults in a few machines would not explain the differences."""
+        is_mixed = not self.upheld.isdisjoint(self.outvoted)
+        are_many = 2 * len(self.outvoted) >= len(self.machines) > 0
+        return bool(self.undecided) or is_mixed or are_many
+
+
+def by_slot(opinions: Iterable[Said]) -> dict[int, list[Said]]:
+    slots = defaultdict(list)
+    for machine, opinion in opinions:
+        slots[opinion.slot].append((machine, opinion))
+    return dict(sorted(slots.items()))
+
+
+def first_difference(said: Sequence[Said]) -> int | None:
+    """The first stage at which one attempt's opinions on a slot differ."""
+    stages = {stage for _, opinion in said for stage in opinion.stages}
+    return min((stage for stage in stages if len(_sides(said, stage)) > 1), default=None)
+
+
+def has_passed(said: Sequence[Said]) -> Machine | None:
+    """The slot's holder, if another machine has given the same."""
+    for holder, own in said:
+        others = {stage for machine, each in said if machine != holder for stage in each.stages}
+        if own.is_own and others & own.stages.keys() and first_difference(said) is None:
+            return holder
+    return None
+
+
+def weigh(now: dict[int, list[Said]], before: dict[int, list[Said]]) -> Verdict:
+    """`before` has the opinions that were disputed, and `now` those of the step's retry."""
+    verdict = Verdict()
+    for slot, said in (*before.items(), *now.items()):
+        verdict.machines.update(machine for machine, _ in said)
+        if (stage := first_difference(said)) is None:
+            continue
+        sides, latest = _sides(said, stage), _sides(now.get(slot, ()), stage)
+        right = [x for x, machines in latest.items() if len({*machines, *sides.get(x, ())}) > 1]
+        if len(right) != 1:
+            verdict.undecided.append(slot)
+        elif upheld := sides.pop(right[0], None):
+            verdict.upheld.update(upheld)
+            verdict.outvoted |= {machine: slot for side in sides.values() for machine in side}
+    return verdict
+
+
+def _sides(said: Sequence[Said], stage: int) -> dict[int, list[Machine]]:
+    sides = defaultdict(list)
+    for machine, opinion in said:
+        if stage in opinion.stages:
+            sides[opinion.stages[stage]].append(machine)
+    return dict(sides)

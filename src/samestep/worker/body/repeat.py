@@ -1,0 +1,48 @@
+"""A further run of the body, with one slot of another machine, for an audit."""
+
+from typing import Any
+
+from numpy.typing import NDArray
+
+from samestep.core.reduce.spec import Name, Op, Spec
+from samestep.state.tensors import as_array, view_of
+from samestep.transport.memory import Bytes
+from samestep.worker.body.opinions import Opinions
+from samestep.worker.body.run import BodyRun
+from samestep.worker.body.stand_in import StandIn
+from samestep.worker.session import Session
+
+
+class Repeat(StandIn):
+    """It hashes each contribution where it lies, and so takes none of the machine's room."""
+
+    def __init__(self, session: Session, real: BodyRun, rank: int, slot: int) -> None:
+        super().__init__(session, real, rank, slot)
+        self.opinions = Opinions(((slot, slot + 1),))
+
+    def contribute(
+        self,
+        slot: int,
+        name: Name,
+        value: Any,
+        op: Op,
+        members: tuple[tuple[int, int], ...],
+        leaves: range,
+    ) -> None:
+        with self._lock:
+            self.check_open()
+            self._note_group(name, members)
+            self.opinions.add(slot, name, as_array(view_of(value)))
+
+    def add_leaf(
+        self, spec: Spec, slot: int, values: NDArray[Any] | None, own: Bytes | None = None
+    ) -> None:
+        with self._lock:
+            self.check_open()
+            if values is not None:
+                self.opinions.add(slot, spec.name, values)
+
+    def wait_for(self, name: Name) -> None:
+        with self._lock:
+            self.opinions.end_stage()
+        super().wait_for(name)

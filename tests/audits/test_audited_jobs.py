@@ -1,0 +1,181 @@
+"""Audits on real processes. The program plants each fault, on the machine that the test names."""
+
+import re
+from collections import Counter
+from pathlib import Path
+
+import pytest
+
+from samestep.core.entries import Cause, Commit, Doubt, Finding
+from samestep.postmortem.ledger_reader import LedgerReader
+
+pytestmark = pytest.mark.slow
+SCRIPT = Path(__file__).with_name("audited_job.py")
+UNTIMED = "--machine-timeout", 600, "--deadline", 600
+ALL = "--audit", 1
+LIBRARIES = {"torch": "torch", "torch-sharded": "torch", "trainer": "transformers", "jax": "jax"}
+
+
+class Run:
+    def __init__(self, shell, *arguments, options=(), machines=3, codes=(0,), name="run"):
+        self.folder = shell.folder / name
+        self.folder.mkdir()
+        layout = "--dir", "job", "--coordinators", 1, "--machines", machines, *UNTIMED
+        job = shell.start("run", *layout, *options, SCRIPT, *arguments, cwd=self.folder)
+        shell.until(lambda: job.process.poll() is not None)
+        assert job.process.returncode in codes, job.err
+        self.err, self.results = job.err, set(re.findall(r"RESULT (\w{64})", job.out))
+        self._shell, self._entries = shell, list(LedgerReader.read(self.folder / "job").entries)
+
+    def entries(self, kind):
+        return [each for each in self._entries if isinstance(each, kind)]
+
+    @property
+    def doubts(self):
+        return [(each.step, each.cause) for each in self.entries(Doubt)]
+
+    @property
+    def blamed(self):
+        return [(each.step, int(each.machine.home[-1])) for each in self.entries(Finding)]
+
+    @property
+    def passed(self):
+        """For each audited step, how many of each machine's slots."""
+        commits = (each for each in self.entries(Commit) if each.audited and each.audited.passed)
+        return {each.step: each.audited.passed for each in commits}
+
+    @property
+    def calls(self):
+        """By step, slot and machine."""
+        files = self.folder.glob("calls-*")
+        lines = ((x, file.name.split("-")[1]) for file in files for x in file.open())
+        return Counter((*map(int, line.split()), int(machine)) for line, machine in lines)
+
+    def verify(self, *options):
+        return self._shell.run("verify", "--dir", self.folder / "job", *options)
+
+
+def unaudited(shell, *arguments):
+    run = Run(shell, *arguments, machines=1, name="sound")
+    assert len(run.results) == 1 and not run.passed
+    return run.results
+
+
+@pytest.mark.parametrize("kind", ["plain", "staged", "sharded", *LIBRARIES])
+def test_one_wrong_slot_is_outvoted_and_never_committed(shell, kind):
+    pytest.importorskip(LIBRARIES.get(kind, "numpy"))
+    wrong = "LAST_BIT" if kind != "plain" else "1.001"
+    fault = f"--factor={wrong} if machine == 1 and step == 5 and once() else 1"
+    run = Run(shell, kind, fault, options=ALL)
+    assert run.blamed == [(5, 1)] and run.doubts == [(5, Cause.DISPUTE)]
+    assert run.passed[5] == run.passed[13] == (2, 2, 2)
+    assert run.results == unaudited(shell, kind)
+
+
+def test_a_wrong_auditor_is_blamed_and_not_the_holder(shell):
+    fault = "--factor=2 if machine == 0 and step == 5 and slot > 1 and once() else 1"
+    assert Run(shell, "staged", fault, options=ALL).blamed == [(5, 0)]
+
+
+@pytest.mark.parametrize("arguments", [("plain", "--balance"), ("sharded",)])
+def test_the_default_names_a_machine_that_is_always_a_little_wrong(shell, arguments):
+    fault = "--factor=1.001 if machine == 2 and step >= 30 else 1"
+    options = "--min-machines", 2
+    run = Run(shell, *arguments, "--steps=2000", fault, options=options, codes=[4])
+    assert {machine for _, machine in run.blamed} == {2}
+    assert run.entries(Finding)[0].sound_at <= 30
+
+
+def test_the_default_repeats_one_slot_in_a_hundred_and_every_slot_in_turn(shell):
+    run = Run(shell, "sharded", "--steps=205")
+    assert run.passed == dict.fromkeys([50, 100, 150, 200], (1, 1, 1)) and not run.doubts
+    repeats = [(slot, machine) for _, slot, machine in run.calls.elements() if slot // 2 != machine]
+    assert Counter(slot for slot, _ in repeats) == dict.fromkeys(range(6), 2)
+    assert Counter(machine for _, machine in repeats) == dict.fromkeys(range(3), 4)
+    assert [(x["passed"], x["slots"]) for x in run.verify("--json").json["audited"]] == [
+        (4, 410)
+    ] * 3
+    assert run.verify().out.count("audited      1.0%, or 4 of 410 slots") == 3
+
+
+@pytest.mark.parametrize(("kind", "options"), [("plain", ()), ("sharded", ("--audit", 0))])
+def test_with_audits_off_no_call_is_repeated(shell, kind, options):
+    run = Run(shell, kind, "--steps=120", "--factor=1e6 if step == 20 else 1", options=options)
+    assert set(Counter(call[:2] for call in run.calls.elements()).values()) == {1}
+    assert run.verify("--json").json["audited"] == []
+
+
+@pytest.mark.parametrize(
+    ("arguments", "wrong", "cause"),
+    [
+        (("plain",), "1e6", Cause.SPIKE),
+        (("plain", "--length=1000000"), "np.nan", Cause.NOT_FINITE),
+        (("sharded", "--length=1000000"), "1e6", Cause.SPIKE),
+        (("torch",), "1e6", Cause.SPIKE),
+    ],
+)
+def test_one_large_error_is_kept_out_though_no_slot_was_sampled(shell, arguments, wrong, cause):
+    pytest.importorskip(LIBRARIES.get(arguments[0], "numpy"))
+    fault = f"--factor={wrong} if machine == 1 and step == 10 and once() else 1"
+    run = Run(shell, *arguments, fault, options=("--audit", 0.01))
+    assert run.doubts == [(10, cause)] and "came out otherwise" in run.err and not run.blamed
+    assert run.results == unaudited(shell, *arguments)
+
+
+def test_real_spikes_and_flagged_steps_go_through(shell):
+    odd = "--factor={9: 1e6, 10: np.nan, 11: np.inf}.get(step, 1)", "--flags=(step, slot) == (3, 4)"
+    run = Run(shell, "plain", *odd, options=("--audit", 0.01))
+    causes = Cause.FLAG, Cause.SPIKE, Cause.NOT_FINITE, Cause.NOT_FINITE
+    assert run.doubts == list(zip([3, 9, 10, 11], causes, strict=True))
+    assert run.passed == dict.fromkeys([3, 9, 10, 11], (2, 2, 2)) and "otherwise" not in run.err
+    assert run.results == unaudited(shell, "plain", *odd)
+
+
+def test_a_scaler_that_keeps_overflowing_has_few_steps_checked(shell):
+    pytest.importorskip("torch")
+    run = Run(shell, "scaler", "--steps=40", options=("--audit", 0.01))
+    assert run.doubts == [(step, Cause.NOT_FINITE) for step in range(3)]
+
+
+def test_two_machines_that_differ_stop_the_job(shell):
+    fault = "--factor=2 if machine == 1 and step == 5 else 1"
+    run = Run(shell, "plain", fault, options=ALL, machines=2, codes=[4])
+    assert "no third machine" in run.err and len(run.entries(Commit)) == 5 and not run.blamed
+
+
+@pytest.mark.parametrize("factor", ["1 + first_rank", "calls", "1 + (slot // 2 == first_rank)"])
+def test_a_program_whose_bits_depend_on_the_process_gets_no_machine_blamed(shell, factor):
+    run = Run(shell, "plain", f"--factor={factor}", options=ALL, codes=[4])
+    assert "did not single out" in run.err and not run.blamed
+
+
+@pytest.mark.parametrize("factor", ["1 + first_rank", "{first_rank: 1}[slot // 2]"])
+def test_the_default_stops_no_sharded_job_whose_ranks_have_data_of_their_own(shell, factor):
+    arguments = "sharded", "--steps=120", f"--factor={factor}"
+    run = Run(shell, *arguments)
+    assert not run.blamed and not any(map(any, run.passed.values())) and 50 in run.passed
+    assert run.results == Run(shell, *arguments, options=("--audit", 0), name="off").results
+
+
+@pytest.mark.parametrize("kind", ["plain", "sharded"])
+def test_workers_that_die_in_an_audit_and_in_its_retry_change_nothing(shell, kind):
+    fault = "--factor=2 if machine == 1 and step == 7 and once() else 1"
+    in_retry = "step == 7 and slot == 0 and not once('first')"
+    dies = f"--dies=machine == 0 and ((step == 3 and slot > 1) or {in_retry}) and once(str(step))"
+    run = Run(shell, kind, fault, dies, options=ALL)
+    assert (run.folder / "3").exists() and (run.folder / "7").exists()
+    assert run.blamed == [(7, 1)] and run.results == unaudited(shell, kind)
+
+
+@pytest.mark.parametrize(
+    "arguments", [("staged",), ("plain", "--balance"), ("sharded", "--balance")]
+)
+def test_workers_that_have_no_slot_audit_too(shell, arguments):
+    run = Run(shell, *arguments, "--slots=4", options=(*ALL, "--workers", 2))
+    assert sum(run.passed[13]) == 4 and not run.doubts
+    assert run.results == unaudited(shell, *arguments, "--slots=4")
+
+
+@pytest.mark.parametrize("options", [("--audit=2",), ("--audit=nan",), (*ALL, "--recover=origin")])
+def test_an_audit_that_cannot_be_made_is_refused(shell, options):
+    assert "--audit" in shell.run("run", "--dir", "job", *options, SCRIPT, code=2).err

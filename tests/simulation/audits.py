@@ -1,0 +1,89 @@
+"""Jobs that audit, under every other fault. In most, one machine now and then gets a slot wrong.
+
+The referee excuses no wrong result for that. It also requires that a job which audits every slot
+commits none unaudited, and that only a machine which has erred at a step is blamed for it.
+"""
+
+from functools import partial
+
+from msgspec.structs import replace
+
+from samestep.core.entries import Commit, Doubt, Finding, Recover
+from samestep.core.errors import Exit
+
+from . import job as jobs
+from . import shards
+from .referee import Referee
+from .world import require
+
+
+class AuditReferee(Referee):
+    def reported(self, index, entry):
+        job, events = self._job, self._world.events
+        match entry:
+            case Commit(audited=audited) if audited and sum(map(bool, audited.held)) > 1:
+                is_whole = sum(audited.passed) == entry.slots
+                events["step audited whole" if is_whole else "sample"] += any(audited.passed)
+                require(is_whole or job.policy.audit < 1, f"step {entry.step} was not audited")
+            case Doubt():
+                events[f"doubt: {entry.cause.name}"] += 1
+            case Finding():
+                has_erred = (entry.machine.id, entry.step) in job.errors
+                require(has_erred, f"{entry.machine.address} was blamed for step {entry.step}")
+        super().reported(index, entry)
+
+    def _halted(self, halt):
+        history = self.history
+        has_erred = any(step == history.cursor for _, step in self._job.errors)
+        if halt.code is Exit.NOT_REPRODUCIBLE and has_erred and len(history.view.machines) < 3:
+            self._world.events["no third opinion"] += 1
+            self.ending = self.ending or halt
+        else:
+            super()._halted(halt)
+
+
+class AuditedJob(jobs.Job):
+    REFEREE = AuditReferee
+
+    def __init__(self, world, *, workers, policy, **others):
+        self.errors, self.odds = set(), 0  # Each agent's id, with a step in which it has erred.
+        audit, more = world.random.choice([1, 1, 1, 0.3]), max(3 - policy.machines, 0)
+        policy = replace(
+            policy, machines=policy.machines + more, audit=audit, recover=Recover.LATEST
+        )
+        super().__init__(world, workers=workers + [1] * more, policy=policy, **others)
+
+    def errs(self, worker):
+        """Not in a proof, a trial or a replay, which have verdicts of their own."""
+        context, history = worker.agent.member.context, self.referee.history
+        is_plain = context.directive.witness is None and history.trial is None
+        is_open = context.attempt and len(context.attempt.layout.seats) > 2 and is_plain
+        if not (is_open and worker.go.assignment.duty and worker.agent.address == "a1"):
+            return False
+        if self.policy.audit < 1 or self.world.random.random() >= self.odds:
+            return False
+        self.errors.add((worker.agent.machine.id, worker.step))
+        self.odds = 0
+        return True
+
+
+class AuditFaults(jobs.JobFaults):
+    def __init__(self, job, budget):
+        super().__init__(job, budget)
+        self.kinds = [each for each in self.kinds if each != "misbehave"] or ["kill_worker"]
+        job.odds = 0.2 * (not job.errors)
+
+
+def sharded_job(world, *, policy, **others):
+    policy = replace(policy, audit=world.random.choice([1, 0.3]), recover=Recover.LATEST)
+    memory = world.random.choice([0, 10_000, 30_000])
+    return shards.ShardedJob(world, policy=policy, memory=memory, withholds=0, **others)
+
+
+def simulate(world):
+    if world.random.random() < 0.2:
+        with shards.with_pieces(is_shared=True):
+            jobs.simulate(world, faults=shards.ShardFaults, job_class=sharded_job)
+        return
+    run = partial(jobs.simulate, faults=AuditFaults, job_class=AuditedJob, is_sound=True)
+    run(world, balance=world.random.random() < 0.3)
