@@ -68,8 +68,21 @@ def test_one_wrong_slot_is_outvoted_and_never_committed(shell, kind):
     fault = f"--factor={wrong} if machine == 1 and step == 5 and once() else 1"
     run = Run(shell, kind, fault, options=ALL)
     assert run.blamed == [(5, 1)] and run.doubts == [(5, Cause.DISPUTE)]
-    assert run.passed[5] == run.passed[13] == (2, 2, 2)
+    assert run.passed[5] == (3, 3) and sum(run.passed[13]) == 6  # The review leaves it out.
     assert run.results == unaudited(shell, kind)
+
+
+@pytest.mark.parametrize("arguments", [("plain",), ("plain", "--balance"), ("sharded",)])
+def test_a_machine_that_is_wrong_again_is_kept_out(shell, arguments):
+    # The steps are slow until the suspect has come back, and has been replaced.
+    back = "__import__('time').sleep(0.2 * (step > 5 and not os.path.exists('job/agent-3')))"
+    fault = f"--factor={back} or (1.001 if machine == 1 and step >= 5 else 1)"
+    run = Run(shell, *arguments, "--steps=300", fault, options=ALL)
+    assert [(x.machine.home[-1], x.is_final) for x in run.entries(Finding)] == [
+        ("1", False),
+        ("1", True),
+    ]
+    assert run.results == unaudited(shell, *arguments, "--steps=300")
 
 
 def test_a_wrong_auditor_is_blamed_and_not_the_holder(shell):
@@ -84,6 +97,7 @@ def test_the_default_names_a_machine_that_is_always_a_little_wrong(shell, argume
     run = Run(shell, *arguments, "--steps=2000", fault, options=options, codes=[4])
     assert {machine for _, machine in run.blamed} == {2}
     assert run.entries(Finding)[0].sound_at <= 30
+    assert "Step 30 is the first that is wrong" in run.err
 
 
 def test_the_default_repeats_one_slot_in_a_hundred_and_every_slot_in_turn(shell):

@@ -4,7 +4,7 @@ import ml_dtypes
 import numpy as np
 import pytest
 
-from samestep.state.digest import survey
+from samestep.state.digest import period, survey
 from samestep.state.setup import plain_values
 
 
@@ -27,9 +27,14 @@ def test_a_plain_nan_is_named_by_its_key(nan):
     assert survey({"ids": np.arange(3), "best": [1, nan]}).nans == ("best",)
 
 
-@pytest.mark.parametrize(("mib", "period"), [(0, 1), (3, 4), (20, 32), (200, 64)])
-def test_a_larger_state_is_checked_less_often(mib, period):
-    assert survey({"w": np.zeros(mib << 20, np.uint8)}).period == period
+@pytest.mark.parametrize(("mib", "steps"), [(0, 1), (3, 4), (20, 32), (200, 64)])
+def test_a_larger_state_is_checked_less_often(mib, steps):
+    assert period(survey({"w": np.zeros(mib << 20, np.uint8)}).cost) == steps
+
+
+@pytest.mark.parametrize(("step_s", "steps"), [(0.2, 64), (2, 16), (10, 2), (20, 1)])
+def test_a_longer_step_pays_for_more_checks(step_s, steps):
+    assert period(1 << 30, step_s) == steps
 
 
 def test_plain_values_leave_out_arrays_and_long_lists():

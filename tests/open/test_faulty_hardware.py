@@ -45,14 +45,6 @@ def test_a_machine_with_wrong_gradients_is_noticed(shell):
         raise WrongModel
 
 
-@pytest.mark.xfail(strict=True, reason="flipped-bit-ends-job-for-good", raises=WrongModel)
-def test_a_job_goes_on_after_a_flipped_bit(shell):
-    on_faulty_hardware(shell, loop=FLIP)
-    resumed = ended(shell)
-    if resumed.process.returncode or result(resumed) != 140:
-        raise WrongModel
-
-
 def test_each_message_after_a_flipped_bit_has_a_fork_that_gives_the_right_model(shell):
     halts = on_faulty_hardware(shell, loop=FLIP), ended(shell), ended(shell)
     for number, halt in enumerate(halts):

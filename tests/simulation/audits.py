@@ -18,6 +18,8 @@ from .world import require
 
 
 class AuditReferee(Referee):
+    _has_unaudited = False
+
     def reported(self, index, entry):
         job, events = self._job, self._world.events
         match entry:
@@ -30,6 +32,8 @@ class AuditReferee(Referee):
             case Finding():
                 has_erred = (entry.machine.id, entry.step) in job.errors
                 require(has_erred, f"{entry.machine.address} was blamed for step {entry.step}")
+        if isinstance(entry, Commit):
+            self._has_unaudited |= not entry.audited or sum(entry.audited.passed) < entry.slots
         super().reported(index, entry)
 
     def _halted(self, halt):
@@ -37,6 +41,8 @@ class AuditReferee(Referee):
         has_erred = any(step == history.cursor for _, step in self._job.errors)
         if halt.code is Exit.NOT_REPRODUCIBLE and has_erred and len(history.view.machines) < 3:
             self._world.events["no third opinion"] += 1
+            self.ending = self.ending or halt
+        elif "resume with a spare" in halt.reason and self._has_unaudited and not self._job.slots:
             self.ending = self.ending or halt
         else:
             super()._halted(halt)

@@ -7,10 +7,12 @@ from multiprocessing import Pool
 from queue import SimpleQueue
 
 from samestep.core.shards import mending
-from samestep.protocol.leader import shards
+from samestep.protocol.leader import shards, suspects
 from samestep.protocol.leader.newcomers import Newcomers
 from samestep.protocol.member.shards.pieces import Pieces
 from samestep.protocol.member.steps import Steps
+from samestep.protocol.polls import Poll
+from samestep.protocol.suspect_record import SuspectRecord
 from samestep.storage import pool_sets
 from samestep.storage.archive import Archive
 
@@ -23,8 +25,13 @@ _POOL_BUGS = {
     "any processor will do": (Newcomers._difference, "in _KIND", "in ()"),
     "an empty pool takes any": (Newcomers._objection, "history.runs.is_proven_pool", "False"),
     "a crash ends the job": (Newcomers._objection, "Exit.FAILED, ", "None, "),
-    "no proof is blamed": (Newcomers.settle, "if not known or", "if True or"),
+    "no proof is blamed": (Newcomers._with_other_bits, "if not known or", "if True or"),
     "spoilt results are kept": (Steps.void, "self._earlier = {}", "pass"),
+}
+_HARDWARE_BUGS = {
+    "no review": (SuspectRecord.predates_review, "view <= self._found_in", "False"),
+    "the finding's step is named": (suspects.spoilt, "Step {step}", "Step {finding.step}"),
+    "the first voter is blamed": (Poll.odd_ranks, "digest != commonest", "rank == min(digests)"),
 }
 _SET_BUGS = {
     "no fence": (Archive.segments, "if own and (", "if False and ("),
@@ -60,6 +67,7 @@ PLANTED = {
         ("forks", planted.FORK_BUGS),
         ("links", planted.LINK_BUGS),
         ("pools", _POOL_BUGS),
+        ("hardware", _HARDWARE_BUGS),
         ("sets", _SET_BUGS),
         ("churn", _CHURN_BUGS),
         ("seats", seats.SEAT_BUGS),

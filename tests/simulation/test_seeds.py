@@ -54,6 +54,10 @@ MUST_HAPPEN = {
         *("leave at no cost", "pieces from a machine with notice", "notice ran out"),
         *("replay of one step after a save", "Compared", "Halt with STOPPED"),
     },
+    "hardware": {
+        *("faulty machine kept out", "review passed", "first wrong step named"),
+        "difference that follows the rank",
+    },
     "forks": {"fork", "fork at the end", "commit without every rank", "Halt with STOPPED"},
     "links": {
         *("takeover", "damaged payload", "new world size", "View from CHECKPOINT"),
@@ -82,6 +86,7 @@ _QUICKLY_FOUND = {
             ("shards", 0, 450),
             ("stores", 0, 300),
             ("departures", 0, 150),
+            ("hardware", 0, 150),
             ("forks", 0, 300),
             ("links", 0, 600),
         ]

@@ -81,6 +81,7 @@ def _of_job(status: Status) -> Iterator[Metric]:
         ("pool_most", "Machines past this size are spares.", most),
         ("first_time_share", "Of this run's time, in new steps.", status.first_time_share),
         ("weakest_copies", "Of the piece of sharded state with fewest.", status.weakest_copies),
+        ("suspects", "Machines that others have outvoted.", len(status.suspects)),
         ("checkpoints_failing", "1 while they cannot be saved.", int(bool(status.unsaved))),
     ]:
         if value is not None:
@@ -88,6 +89,8 @@ def _of_job(status: Status) -> Iterator[Metric]:
     yield _labelled("step_phase_seconds", "Mean of recent steps.", "phase", status.step_time_s)
     slowest = {str(rank): steps for rank, steps in status.slowest_ranks}
     yield _labelled("slowest_rank_steps", "Recent steps that it ended last.", "rank", slowest)
+    findings = {each.home: each.findings for each in status.suspects}
+    yield _labelled("suspect_findings", "How often a machine was outvoted.", "machine", findings)
     yield _labelled("result", "The latest metrics and scalar results.", "key", status.scalars)
 
 

@@ -13,7 +13,7 @@ from typer import Option
 from samestep.cli.options import ByCoordinators, ByFolder, Json, SecretFile, Timeout
 from samestep.client import TIMEOUT_S, NoLeader, Target
 from samestep.core.errors import Exit
-from samestep.core.messages.status import CoordinatorStatus, Fault, Status
+from samestep.core.messages.status import CoordinatorStatus, Fault, Status, Suspect
 from samestep.launcher.progress import headline
 
 _WATCH_EVERY_S = 1.0
@@ -107,6 +107,9 @@ def _rows(status: Status) -> Iterator[tuple[str, str]]:
     if status.pool:
         yield "pool", "{} machines, for a size of {} to {}".format(len(status.agents), *status.pool)
     yield "turned away", "\n".join(f"{at}: {why}" for at, why in status.turned_away)
+    yield "suspects", "\n".join(map(_suspect, status.suspects))
+    if (step := status.in_doubt_from) is not None:
+        yield "in doubt", f"from step {step}, which the job replays before it commits any more"
     if (share := status.first_time_share) is not None:
         yield "time", f"{share:.0%} of this run's went to first-time steps"
     yield "schedule", status.teams
@@ -128,6 +131,11 @@ def _rows(status: Status) -> Iterator[tuple[str, str]]:
     if (step := status.unmatched_from) is not None:
         yield "unmatched", f"from step {step}, which the job replays before it finishes"
     yield "faults", "\n".join(map(_fault, status.faults))
+
+
+def _suspect(one: Suspect) -> str:
+    times = f", found wrong {one.findings} times" * (one.findings > 1) + ", kept out" * one.kept_out
+    return f"{one.address} ({one.home}): a wrong {one.what} at step {one.step}{times}"
 
 
 def _fault(fault: Fault) -> str:

@@ -13,6 +13,7 @@ from samestep.core.messages.status import (
     HaltInfo,
     State,
     Status,
+    Suspect,
     WorkerStatus,
 )
 from samestep.core.reduce import teams
@@ -41,6 +42,7 @@ def recorded(history: History, files: Collection[tuple[int, int]] | None = None)
         }
     scalars = commits[-1].scalars if commits else {}
     halt = None if history.runs.is_open else history.halt
+    known, kept_out = history.suspects, history.suspects.kept_out
     return Status(
         state=_HALTED.get(halt.code, "failed") if halt else "interrupted",
         committed_steps=history.cursor,
@@ -52,6 +54,11 @@ def recorded(history: History, files: Collection[tuple[int, int]] | None = None)
         machines=len(machines),
         wanted_machines=len(machines),
         pool=(policy.min_machines or 1, policy.machines) if policy and policy.pool else None,
+        suspects=[
+            Suspect(x.machine.address, home, known.counts[home], x.step, x.what, home in kept_out)
+            for home, x in known.latest.items()
+        ],
+        in_doubt_from=known.sound_at,
         run_s=history.runs.time_use.spent_s(),
         first_time_s=history.runs.time_use.first_time_s,
         steps_per_s=_steps_per_s(history),

@@ -353,6 +353,7 @@ class Halt(Record, frozen=True, tag=6):
     agents: tuple[int, ...]
     time: float
     by_command: bool = False  # Whether `samestep stop` had asked for it, and not signals alone.
+    acquits: bool = False  # See `protocol.leader.suspects.Acquittal`.
 
 
 class Resize(Record, frozen=True, tag=7):
@@ -482,18 +483,44 @@ class Wrong(StrEnum):
     SLOT = "slot"
     STATE = "state"
     PIECE = "piece"  # Of sharded state.
+    UPDATE = "update"  # The weights that it has published for such a piece.
+
+    @property
+    def is_work(self) -> bool:
+        """Whether it is a part of the step's results."""
+        return self in (Wrong.SLOT, Wrong.UPDATE)
 
 
 class Finding(Record, frozen=True, tag=21):
     """Other machines have outvoted this one at `step`. See `protocol.leader.suspects`."""
 
     machine: Machine
-    rank: int  # Its first, at the time.
+    rank: int  # The first of its ranks that differed.
     step: int
     what: Wrong
     sound_at: int  # Its work before this step needs no new look.
     difference: str  # The reason for the halt, should the program turn out to be the cause.
     time: float
+    doubt: str = ""  # Why no review can clear the program, if none can.
+    is_final: bool = False  # The machine is kept out for the rest of the run.
+
+
+class Claim(Record, frozen=True):
+    machine: Machine
+    rank: int  # Its first.
+    digest: int
+
+
+class Tie(Record, frozen=True, tag=22):
+    """Two holders of a piece differ, so a replay must decide. The rest is as in `Finding`."""
+
+    step: int
+    piece: int
+    of_weights: bool  # Whether the digests are of its new weights, or of its state before the step.
+    claims: tuple[Claim, ...]
+    sound_at: int
+    difference: str
+    doubt: str
 
 
 Entry = (
@@ -515,6 +542,7 @@ Entry = (
     | Matched
     | Compared
     | Finding
+    | Tie
     | Doubt
 )
 

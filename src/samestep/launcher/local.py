@@ -11,7 +11,7 @@ from dataclasses import replace
 from itertools import chain, count
 from pathlib import Path
 
-from samestep.core.errors import Exit, UsageError
+from samestep.core.errors import UNWELCOME, Exit, UsageError
 from samestep.core.messages.status import Status
 from samestep.launcher.commands import Commands
 from samestep.launcher.handover import forget_company, heritages_for_run, refuse_ledgers_left_behind
@@ -87,6 +87,7 @@ class _WholeJob(Supervisor):
     def __init__(self, commands: Commands, *, fresh: bool, spares: int) -> None:
         super().__init__(commands, fresh=fresh)
         self._spares, self._savers = spares, _agents_with_checkpoints(commands.folder)
+        self._kept_out: set[int] = set()
 
     def first_agents(self) -> int:
         return min(self.commands.crew, _MOST_BLANKS)
@@ -95,8 +96,21 @@ class _WholeJob(Supervisor):
         forget_company(RunFolder(self.commands.folder), self.commands.coordinators)
         super().meet_leader(first)
 
+    def turned_away(self, agent: Service) -> None:
+        """The next status says whether it computes wrongly. If so, another takes its place."""
+        agent.unexplained = UNWELCOME
+
+    def restart(self, service: Service, code: int) -> None:
+        if code != UNWELCOME or service.role != "agent":
+            return super().restart(service, code)
+        homes = (each.home for each in self.client.report.status.suspects if each.kept_out)
+        if not any(home.endswith(f"/{service}") for home in homes):
+            return super().turned_away(service)
+        self._kept_out.add(self.agents.pop(service.number).number)
+
     def ensure_agents(self, machines: int) -> None:
-        free = (number for number in chain(self._savers, count()) if number not in self.agents)
+        numbers = (x for x in chain(self._savers, count()) if x not in self._kept_out)
+        free = (number for number in numbers if number not in self.agents)
         while len(self.agents) < min(machines, MAX_LOCAL_MACHINES) + self._spares:
             self.start_agent(next(free))
 

@@ -37,10 +37,12 @@ class AuditRecord:
         self.held: tuple[int, ...] = ()  # Likewise.
         self.norms: dict[str, deque[float]] = {}  # The latest finite ones, by dtype.
         self._is_on = False
+        self._has_new = False  # Whether a member may have no entry in `_unaudited`.
         self._cursor = 0
         self._machines: tuple[Machine, ...] = ()
         # By a machine's home, the step at which it came, and then each whose audit it passed.
         self._passes: dict[str, deque[int]] = {}
+        self._unaudited: dict[str, int] = {}  # Likewise, its first step with an unaudited slot.
         self._repaid_at: dict[Cause, int] = {}  # When its false alarms are made up for.
 
     @property
@@ -50,7 +52,7 @@ class AuditRecord:
 
     def sound_at_of(self, machine: Machine) -> int:
         """Should the machine compute a wrong slot now, its work from this step on is in doubt."""
-        return self._passes[machine.home][0]
+        return max(self._passes[machine.home][0], self._unaudited.get(machine.home, self._cursor))
 
     def may_raise(self, cause: Cause) -> bool:
         owed_steps = self._repaid_at.get(cause, 0) - self._cursor
@@ -61,7 +63,7 @@ class AuditRecord:
             case Commit():
                 self._note_commit(entry)
             case View():
-                self._machines = entry.machines
+                self._machines, self._has_new = entry.machines, True
                 for machine in entry.machines:
                     self._passes.setdefault(machine.home, deque([self._cursor], PASSES_FOR_SOUND))
                 if entry.source is StateSource.FRESH:  # The first state may be another.
@@ -82,7 +84,7 @@ class AuditRecord:
                 self.is_waived = False
             case Fork():
                 self._drop_doubt()
-                self._machines, self._passes = (), {}
+                self._machines, self._passes, self._unaudited = (), {}, {}
 
     def _drop_doubt(self) -> None:
         self.doubt, self.is_disputed = None, False
@@ -93,6 +95,10 @@ class AuditRecord:
             self._repaid_at[doubt.cause] = since + _STEPS_FOR_AN_ALARM
         self._drop_doubt()
         self._cursor, self._is_on = commit.step + 1, commit.audited is not None
+        if self._has_new and not (commit.audited and sum(commit.audited.passed) == commit.slots):
+            self._has_new = False
+            for machine in self._machines:
+                self._unaudited.setdefault(machine.home, commit.step)
         if (audited := commit.audited) is None:
             return
         self.turn += bool(audited.passed)

@@ -4,6 +4,7 @@ from collections.abc import Collection
 
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import ExitOrder
+from samestep.core.messages.shards import Misfit
 from samestep.core.reduce.spec import spell
 
 
@@ -13,6 +14,14 @@ class MustHalt(Exception):
     def __init__(self, code: Exit, reason: str) -> None:
         super().__init__(reason)
         self.exit_order = ExitOrder(code, reason)
+
+
+class OtherWeights(MustHalt):
+    """The leader may find a machine to blame for this, and then goes back to a checkpoint."""
+
+    def __init__(self, reason: str, misfit: Misfit) -> None:
+        super().__init__(Exit.NOT_REPRODUCIBLE, reason)
+        self.misfit = misfit
 
 
 def left_early(step: int, ranks: Collection[int]) -> MustHalt:

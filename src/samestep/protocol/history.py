@@ -6,6 +6,7 @@ runs committed steps again, and compares them with the ledger.
 
 from collections import deque
 from collections.abc import Collection
+from itertools import islice
 
 from msgspec.structs import astuple
 
@@ -18,6 +19,7 @@ from samestep.core.entries import (
     Delivered,
     Entry,
     Evaluation,
+    Finding,
     Finish,
     Footprint,
     Fork,
@@ -50,6 +52,9 @@ from samestep.protocol.metric_rows import RowIndex
 from samestep.protocol.retention import Retention
 from samestep.protocol.runs import Runs
 from samestep.protocol.state_checks import StateChecks
+from samestep.protocol.suspect_record import SuspectRecord
+
+_TIMED_STEPS = 4
 
 
 def first_job_id(machines: tuple[Machine, ...], time: float) -> int:
@@ -125,6 +130,7 @@ class History:
         self.left_at: int | None = None  # The same, but it is kept until the next commit.
         self.finished = False
         self.runs = Runs()
+        self.suspects = SuspectRecord()
         self.audits = AuditRecord()
         self.halt: Halt | None = None  # How the job stands. It is set until the next view.
         self.last_halt: Halt | None = None  # How the last run ended, even if it was refused.
@@ -194,6 +200,13 @@ class History:
         return self.first_start.settings.order_version if self.first_start else ORDER_VERSION
 
     @property
+    def step_s(self) -> float:
+        """The least that the slowest rank has been busy in one of the last few steps."""
+        timings = [each.timing for each in islice(reversed(self.recent_commits), _TIMED_STEPS)]
+        is_known = len(timings) == _TIMED_STEPS
+        return min(each.read_us + each.compute_us for each in timings) / 1e6 if is_known else 0.0
+
+    @property
     def reading(self) -> Reading:
         return Reading(self.order_version, tuple(run for fork in self.forks for run in fork.skips))
 
@@ -257,6 +270,7 @@ class History:
         self.length = index + 1
         self.rows.add(index, entry, self.restored_at)
         self.runs.apply(entry)
+        self.suspects.apply(entry)
         self.audits.apply(entry)
         match entry:
             case Commit():
@@ -351,6 +365,8 @@ class History:
                 self.trial, self.trial_begun = entry, False
                 self._note_metrics(entry.commit)
                 self._note_state(entry.commit.step, entry.commit.state)
+            case Finding():
+                self.trial = None  # That machine had a part in its results.
             case Delivered():
                 self.delivered = entry.step
             case Compared():
@@ -428,6 +444,7 @@ class History:
             return  # Version 0.2 did not record how many it was to keep.
         # A resume must replay a step to prove itself, so it cannot use the very latest yet.
         provable = self.checks.provable
+        reviews = [x for x in (self.suspects.sound_at, self.audits.sound_at) if x is not None]
         self.retention.review(
             index,
             latest=self.view.policy.keep_checkpoints,
@@ -437,8 +454,14 @@ class History:
                 self.origin,
                 *self.named.values(),
                 *self.retention.older(self.view.policy.keep_older),
+                *self.retention.next_after(self.audits.sound_at),
             ),
-            reach=(provable, self.matching.upto, *(nan.sound for nan in self.checks.nans)),
+            reach=(
+                provable,
+                self.matching.upto,
+                *reviews,
+                *(nan.sound for nan in self.checks.nans),
+            ),
         )
 
     def _take_break_back(self) -> None:

@@ -1,6 +1,6 @@
 """Merges the votes on one attempt at a step. Neither their order nor a repeat changes the tally."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable
 
 from msgspec.structs import replace
@@ -10,6 +10,7 @@ from samestep.core.entries import MAX_METRICS, LateMetrics, Timing
 from samestep.core.errors import Exit
 from samestep.core.keepers import merged
 from samestep.core.messages.agents import (
+    Ballots,
     Batch,
     Findings,
     Layers,
@@ -24,6 +25,7 @@ from samestep.core.reduce.spec import Name
 from samestep.core.reduce.tree import Spans
 from samestep.core.reduce.work import describe_difference
 from samestep.protocol.halt import MustHalt, left_early
+from samestep.protocol.polls import Poll
 
 
 class Tally:
@@ -45,14 +47,20 @@ class Tally:
         self.admitted_at: dict[int, int] = {}  # See `Vote`.
         self.pieces: HeldPieces | None = None
         self.audits: dict[int, Report] = {}
+        self.difference = ""  # See `Vote`. The step cannot pass, but the votes are still counted.
+        self._polls: defaultdict[str, Poll] = defaultdict(Poll)
+        self._piece_digests: dict[int, int] = {}
         self._ranks: dict[str, int] = {}
 
     def add(self, vote: Vote) -> None:
         """Ignores a vote from another attempt. Raises `MustHalt` if it contradicts the others."""
         if (vote.view, vote.step) != (self.view, self.step):
             return
+        self.difference = self.difference or vote.difference
         if vote.findings != self._last_merged:
             self._merge(vote.findings, vote.ranks)
+        for field, ballots in vote.ballots.items():
+            self._count(field, ballots, vote.findings)
         for keys, batch in vote.batches.items():
             if self.batches.setdefault(keys, batch).digest != batch.digest:
                 others = f" or one of {batch.count - 1} other keys" * (batch.count > 1)
@@ -63,6 +71,7 @@ class Tally:
                 )
         if vote.pieces is not None:
             self.pieces = _merge_pieces(self.pieces or vote.pieces, vote.pieces, self.step)
+            self._compare_copies(vote.pieces)
         self.machines.update(vote.machines)
         self.listers.update(vote.listers)
         self.lists.update((each.place, each) for each in vote.lists)
@@ -105,6 +114,9 @@ class Tally:
             filled = [name for name in compared if getattr(findings, name)]
             filled += ["names"] * (findings.names is not None)
             self._merge(findings, dict.fromkeys(filled, timing.slowest_rank))
+        for field in "state", "weights":
+            if getattr(findings, field):
+                self._count(field, Ballots({timing.slowest_rank: admitted_at}, {}), findings)
         if findings.state:
             self._note_admissions({timing.slowest_rank: admitted_at})
         self.checked &= bool(findings.state)
@@ -130,6 +142,8 @@ class Tally:
             delivered=self.delivered,
             lagging=self.lagging,
             pieces=self.pieces,
+            ballots={field: Ballots(x.since, x.dissent) for field, x in self._polls.items()},
+            difference=self.difference,
             admitted_at=self.admitted_at,
             audits=self.audits,
         )
@@ -138,6 +152,31 @@ class Tally:
         """Whether each of the step's slots went to exactly one of the workers that voted."""
         spans = sorted(span for held in self.held.values() for span in held)
         return [0, *(stop for _, stop in spans)] == [*(start for start, _ in spans), slots]
+
+    @property
+    def since(self) -> dict[int, int]:
+        """For each rank that has digested its state or its weights, when it got its state."""
+        return {rank: step for poll in self._polls.values() for rank, step in poll.since.items()}
+
+    def odd_ranks(self) -> set[int]:
+        return set[int]().union(*(poll.odd_ranks() for poll in self._polls.values()))
+
+    def compared_ranks(self) -> set[int]:
+        """Those that have a say in every difference of states or weights."""
+        voters = [set(poll.since) for poll in self._polls.values() if poll.dissent]
+        return set.intersection(*voters) if voters else set()
+
+    def _count(self, field: str, ballots: Ballots, theirs: Findings) -> None:
+        self._polls[field].add(ballots, getattr(self.findings, field), getattr(theirs, field))
+
+    def _compare_copies(self, theirs: HeldPieces) -> None:
+        copies = (pair for held in theirs.digests.values() for pair in held.items())
+        if any(self._piece_digests.setdefault(piece, x) != x for piece, x in copies):
+            self.difference = self.difference or (
+                f"before step {self.step}: two machines' copies of the sharded state differ. The "
+                "functions given to `Sharded` and its `update` must depend only on the piece and "
+                "on `state`."
+            )
 
     def _note_admissions(self, theirs: dict[int, int]) -> None:
         if theirs:
@@ -165,19 +204,22 @@ class Tally:
                 "make any of them rank 0. The callback still runs on rank 0 alone.",
             )
         if key := _differing(ours.state, theirs.state):
-            raise MustHalt(
-                Exit.NOT_REPRODUCIBLE,
+            self.difference = self.difference or (
                 f"before step {self.step}: the state's key {key!r} differs {between('state')}. The "
                 "state must be the same on all ranks and change only in the loop, after a commit. "
                 "Is something that the update depends on, such as an optimizer, missing from "
-                "`state`?",
+                "`state`?"
             )
         if key := _differing(ours.weights, theirs.weights):
-            raise MustHalt(
-                Exit.NOT_REPRODUCIBLE,
+            self.difference = self.difference or (
                 f"step {self.step}: the weights {key!r} differ {between('weights')}. Change them "
-                "only in the update of `Sharded`, or in the loop alike on every rank.",
+                "only in the update of `Sharded`, or in the loop alike on every rank."
             )
+        if self.difference:  # Whatever else differs may follow from that.
+            state, weights = ours.state or theirs.state, ours.weights or theirs.weights
+            self._ranks = ranks | self._ranks
+            self.findings = replace(ours, state=state, weights=weights)
+            return
         if key := _differing(ours.modes, theirs.modes):
             raise MustHalt(
                 Exit.NOT_REPRODUCIBLE,
@@ -258,15 +300,10 @@ def _merge_pieces(ours: HeldPieces, theirs: HeldPieces, step: int) -> HeldPieces
         raise MustHalt(Exit.USAGE, "the ranks disagree on the arguments of `Sharded`")
     if {ours.updates, theirs.updates} == {False, True}:
         raise MustHalt(Exit.USAGE, f"step {step}: only some ranks called `update` of `Sharded`")
-    if any(ours.digests.get(owner, digest) != digest for owner, digest in theirs.digests.items()):
-        raise MustHalt(
-            Exit.NOT_REPRODUCIBLE,
-            f"before step {step}: two machines' copies of the sharded state differ. The functions "
-            "given to `Sharded` and its `update` must depend only on the piece and on `state`.",
-        )
     updates = theirs.updates if ours.updates is None else ours.updates
     footprint = max(filter(None, (ours.footprint, theirs.footprint)), default=None)
-    return HeldPieces(ours.sharding, ours.digests | theirs.digests, updates, footprint)
+    digests, weights = ours.digests | theirs.digests, ours.weights | theirs.weights
+    return HeldPieces(ours.sharding, digests, updates, footprint, weights)
 
 
 def _differing(ours: dict[str, int], theirs: dict[str, int]) -> str | None:

@@ -23,6 +23,8 @@ LONGEST_PERIOD = 64
 _KEYS, _ORDER = "(the set of keys)", "(the order of the keys)"
 _NESTED = "objects", "layout", "memory"  # These parts of a record have parts of their own.
 _BYTES_A_STEP = 1 << 20  # A state that costs more to digest than this is checked less often.
+_LONG_STEP_S = 0.25  # From here on, a step pays for so many bytes for each of its seconds:
+_BYTES_A_SECOND = 64 << 20  # about 1% of what a core can digest. See journal/faulty-hardware.md.
 _BYTES_A_CHARACTER = 256  # What a character of the state's outline costs, in bytes of an array.
 _HEADER_BYTES_A_CHARACTER = 8  # A generous bound for a snapshot's header, by the same measure.
 _MAX_NAMES_PER_KEY = 2048  # Further arrays share their key's digest, so that votes stay small.
@@ -33,12 +35,18 @@ class StateDigests(NamedTuple):
     digests: dict[str, int]  # One for each array, and one for all else under each top-level key.
     arrays: set[str]  # The names of the arrays that hold more than one number.
     nans: tuple[str, ...]
-    period: int  # The state is due for a check at each multiple of this step.
+    cost: int  # Of digesting it, in bytes of an array.
     size: int  # A snapshot should need no more bytes.
 
 
+def period(cost: int, step_s: float = 0.0) -> int:
+    """The state is due for a check at each multiple of this step."""
+    allowed = int(_BYTES_A_SECOND * step_s) if step_s >= _LONG_STEP_S else _BYTES_A_STEP
+    return min(1 << (cost // allowed).bit_length(), LONGEST_PERIOD)
+
+
 def survey(values: dict[Any, Any]) -> StateDigests:
-    """Digests the state, and also finds its NaNs, its size and how often to check it."""
+    """Digests the state, and also finds its NaNs, its size and what that costs."""
     found = {_KEYS: _digest(ascii(sorted(map(str, values))).encode())}
     arrays: set[str] = set()
     nans: list[str] = []
@@ -59,9 +67,8 @@ def survey(values: dict[Any, Any]) -> StateDigests:
         characters += len(outline)
         nbytes += sum(array.nbytes for array in flattener.arrays.values())
     cost = nbytes + characters * _BYTES_A_CHARACTER
-    period = min(1 << (cost // _BYTES_A_STEP).bit_length(), LONGEST_PERIOD)
     size = nbytes + characters * _HEADER_BYTES_A_CHARACTER + 4096
-    return StateDigests(found, arrays, tuple(nans), period, size)
+    return StateDigests(found, arrays, tuple(nans), cost, size)
 
 
 def _has_nan(array: NDArray[Any]) -> bool:

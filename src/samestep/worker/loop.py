@@ -337,7 +337,7 @@ class Loop:
                 work = self._stand_in(body, run, go.assignment.proof)
         now = None
         is_asked = go.save or go.check or session.digests_step == step.number
-        if thorough or is_asked or self_check.due(step.number):
+        if thorough or is_asked or self_check.due(step.number, go.step_s):
             session.flush()
             if self._sharded:
                 self._sharded.weights.require_saved(self._state.values)

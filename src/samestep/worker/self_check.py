@@ -10,7 +10,7 @@ from samestep.core.entries import digest_of
 from samestep.core.errors import UsageError
 from samestep.core.keepers import Keepers
 from samestep.core.messages.agents import Findings
-from samestep.state.digest import StateDigests, changed_names, survey
+from samestep.state.digest import StateDigests, changed_names, period, survey
 from samestep.state.outside.carried import Carried
 from samestep.state.outside.preamble import Preamble
 from samestep.state.state import State
@@ -153,8 +153,8 @@ class SelfCheck:
         """Whether the last pass has asked for a checkpoint."""
         return bool(self._names)
 
-    def due(self, step: int) -> bool:
-        return bool(self._names) or step % self._latest.period == 0
+    def due(self, step: int, step_s: float) -> bool:
+        return bool(self._names) or step % period(self._latest.cost, step_s) == 0
 
     def begin_pass(self, step: Step) -> None:
         self._names, self._step, self._searched = {}, step, False

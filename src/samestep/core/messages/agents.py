@@ -18,7 +18,7 @@ from samestep.core.messages.audits import Audit, Report
 from samestep.core.messages.evaluation import Answer, Ask, Grant
 from samestep.core.messages.metrics import MetricRows
 from samestep.core.messages.saving import Join, Saved, SavePlan
-from samestep.core.messages.shards import HeldPieces
+from samestep.core.messages.shards import HeldPieces, Misfit
 from samestep.core.order.order import ORDER_VERSION
 from samestep.core.past import Past
 from samestep.core.reduce.spec import Name, Spec
@@ -95,6 +95,7 @@ class Directive(Record, frozen=True, tag=True):
     ] = ()  # Machines of the view's `behind` that may not take a state yet.
     may_save: bool = False  # A replay may have to write this step's checkpoint again.
     plan: SavePlan = SavePlan()  # For `save`.
+    step_s: float = 0.0  # See `Go`.
     void: bool = False  # At a roll call: this step's results were spoilt, so forget them.
     voids: int = 0  # Whenever this rises, likewise. See `AuditRecord`.
     audit: Audit | None = None
@@ -237,6 +238,13 @@ class Findings(Record, frozen=True):
         return replace(self, work=digests | self.preamble)
 
 
+class Ballots(Record, frozen=True):
+    """The ranks that have filled one field of a vote's findings. See `protocol.polls`."""
+
+    since: dict[int, int]  # By rank, the step at which its worker got its state.
+    dissent: dict[int, int]  # For each that has other digests than the vote, a digest of those.
+
+
 class Vote(Record, frozen=True, tag=True):
     """These machines' workers have finished the step, and hold these results."""
 
@@ -261,6 +269,8 @@ class Vote(Record, frozen=True, tag=True):
     # By rank, the step at which a worker got its state. It has the earliest two that digested it.
     admitted_at: dict[int, int] = field(default_factory=dict)
     pieces: HeldPieces | None = None
+    ballots: dict[str, Ballots] = field(default_factory=dict)  # For `state` and `weights`.
+    difference: str = ""  # How those, or the copies of a piece, differ among these machines.
     audits: dict[int, Report] = field(default_factory=dict)  # By place.
 
 
@@ -377,6 +387,7 @@ class Heartbeat(Record, frozen=True, tag=True):
     pieces: tuple[int, ...] = ()  # Those of the sharded state that it has, as of `step`.
     loose: tuple[int, ...] = ()  # The steps that have left blocks which none of `files` names.
     is_newcomer: bool = False  # See `protocol.leader.newcomers`.
+    misfit: Misfit | None = None  # If that is its `failure`, which may then be another's fault.
 
 
 class Packed(Record, frozen=True, tag=True):

@@ -2,8 +2,10 @@
 
 from enum import IntEnum
 
+from msgspec import field
+
 from samestep.core.blocks import Block
-from samestep.core.entries import Footprint, Record, Sharding
+from samestep.core.entries import Footprint, Machine, Record, Sharding
 
 
 class Declared(Record, frozen=True, tag=True):
@@ -71,9 +73,20 @@ class HeldPieces(Record, frozen=True):
     """What a vote says of sharded state, so that the copies are compared."""
 
     sharding: Sharding
-    digests: dict[int, int]  # Of the pieces on entering the step, by their copyset.
+    digests: dict[int, dict[int, int]]  # Of the pieces on entering the step, by place and piece.
     updates: bool | None  # Whether the body called `update`. None if no worker here ran it.
     footprint: Footprint | None = None
+    weights: dict[int, int] = field(default_factory=dict)  # By piece, its new weights' checksum.
+
+
+class Misfit(Record, frozen=True):
+    """After a commit, a holder's update has given other weights than the owner's had."""
+
+    step: int
+    piece: int
+    owner: Machine
+    published: int
+    found: int
 
 
 class DropRun(Record, frozen=True, tag=True):

@@ -63,6 +63,17 @@ class Fault(Struct):
     time: float
 
 
+class Suspect(Struct):
+    """A machine that others have outvoted, and the last time that they did."""
+
+    address: str
+    home: str
+    findings: int
+    step: int
+    what: str  # "slot", "state", "piece" or "update".
+    kept_out: bool
+
+
 class Status(Struct, kw_only=True):
     state: State
     waiting_for: str = ""
@@ -76,6 +87,9 @@ class Status(Struct, kw_only=True):
     wanted_machines: int
     pool: tuple[int, int] | None = None  # The least and the most machines, with `--pool`.
     turned_away: list[tuple[str, str]] = []  # The last few newcomers' addresses, and why.
+    suspects: list[Suspect] = []
+    # The first step that a suspect may have spoilt, until a replay has shown that it has not.
+    in_doubt_from: int | None = None
     run_s: float = 0.0  # How long this run has lasted,
     first_time_s: float = 0.0  # and how much of that went to steps that were new.
     unsaved: str = ""  # Why checkpoints are failing, if they are.

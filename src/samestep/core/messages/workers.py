@@ -59,6 +59,7 @@ class Go(Record, frozen=True, tag=True):
     likely: Span = (0, 0)  # and those that are worth reading ahead.
     save: bool = False  # A checkpoint is made of this step's state.
     saves_soon: int = 0  # It is likely to be asked for one of so many shares of its state soon.
+    step_s: float = 0.0  # The least that a recent step took, which says how often to digest.
 
 
 class GiveDigests(Record, frozen=True, tag=True):

@@ -11,7 +11,15 @@ from samestep.core.messages.agents import Action
 from samestep.core.order.steps import slots_at
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.layout import among_contributors
-from samestep.protocol.leader import carried, departures, proofs, shards, survivor
+from samestep.protocol.leader import (
+    carried,
+    departures,
+    odd_states,
+    proofs,
+    shards,
+    survivor,
+    suspects,
+)
 from samestep.protocol.leader.commits import (
     make_commit,
     result_mismatch,
@@ -45,6 +53,11 @@ def close_step(
     known = term.recorded_state(step) or history.marked.get(step)
     if mismatch := state_mismatch(history, known, tally):
         raise proofs.refuted(history, step, mismatch, term.member_heartbeats)
+    tie = history.suspects.tie
+    if tie and not tie.of_weights and (found := odd_states.break_tie(term, tally, is_spoilt=False)):
+        return found
+    if step == history.cursor:
+        suspects.require_certainty(history, tally.since)
     stopping.require_proof(step)
     is_owed = step - 1 in history.matching.owed and term.recorded_state(step) is not None
     if is_owed and tally.checked and history.is_matched(step, tally.admitted_at.values()):
@@ -91,6 +104,10 @@ def close_step(
     if mismatch and step < view.ahead:  # The program's results may only depend on its rank.
         term.sharing = Sharing.DIFFERS
         return EndOfView(f"without rank {view.survivor}, {mismatch}")
+    if tie and (found := odd_states.break_tie(term, tally, is_spoilt=bool(mismatch))):
+        return found
+    if mismatch and (halt := suspects.spoilt(history, step, mismatch)):
+        raise halt
     if mismatch:
         raise proofs.refuted(history, step, mismatch, term.member_heartbeats, in_results=True)
     if step < history.cursor:

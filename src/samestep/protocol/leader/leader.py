@@ -9,7 +9,7 @@ committed, which `consensus.lineage` relies on. The leader is always in one of t
     RollCall    a View                                  Running, at the view's first step
     Running     a Commit                                Running, at the next step
     Running     a Start, Checkpoint or Finish           Running, at the same step
-    Running     a Break, Trial, Doubt or Finding        RollCall
+    Running     a Break, Trial, Doubt, Finding or Tie   RollCall
     Running     a fault, lateness, a resize or a notice RollCall
     either      a Halt                                  RollCall, with nobody until the next Run
 
@@ -33,6 +33,7 @@ from samestep.core.entries import (
     Run,
     Start,
     Stop,
+    Tie,
     Trial,
     View,
 )
@@ -112,7 +113,8 @@ class Leader:
             self._phase.welcome(heartbeat)
         term.reply(heartbeat, self._history.view if heartbeat.view != term.directive.view else None)
         if agent in term.members:
-            self._must_halt = self._must_halt or heartbeat.failure
+            if not (heartbeat.misfit and self._reviews_misfit(heartbeat)):
+                self._must_halt = self._must_halt or heartbeat.failure
             term.delivery.hear(heartbeat)
         self._hear(heartbeat)
 
@@ -196,8 +198,9 @@ class Leader:
                 self._end_view(EndOfView(reason, planned=True))
             case Trial(), Running() as running:
                 self._end_view(running.reason_for_trial())
-            case Finding() as finding, _:
-                term.directive = replace(term.directive, void=True)
+            case Finding() | Tie() as finding, _:
+                self._port.warn(f"{suspects.story(finding)}. The job checks its work by a replay")
+                self.newcomers.keep_out()
                 self._end_view(EndOfView(suspects.story(finding)))
             case Halt() as halt, _:
                 term.take_members()
@@ -231,7 +234,8 @@ class Leader:
             if is_stop and departures.outlives_save(self.term):
                 decision = EndOfView("machines left with notice, after a save", planned=True)
             else:
-                decision = self._halt(halt.exit_order)
+                acquits = isinstance(halt, suspects.Acquittal)
+                decision = replace(self._halt(halt.exit_order), acquits=acquits)
         if decision is None or isinstance(decision, EndOfView):
             self._end_view(decision)
         else:
@@ -251,12 +255,18 @@ class Leader:
         if review:
             departures.release(self.term, self.term.directive.step, is_short=self._is_short)
         decision = self._queued.pop(0) if self._queued else self._phase.decide(review=review)
+        if isinstance(decision, Trial) and (finding := self.newcomers.relapse()):
+            return finding
         if isinstance(decision, Trial) and self.newcomers.settle():
             self.term.directive = replace(self.term.directive, void=True)
             return EndOfView(self.newcomers.story)
         if isinstance(decision, View) and (why := self._history.objection_to_size(decision)):
             raise MustHalt(Exit.USAGE, why)
         return self._arrivals.before(decision) if isinstance(decision, View) else decision
+
+    def _reviews_misfit(self, heartbeat: Heartbeat) -> bool:
+        is_running = isinstance(self._phase, Running)
+        return is_running or self._history.suspects.predates_review(heartbeat.view)
 
     @property
     def _is_short(self) -> bool:

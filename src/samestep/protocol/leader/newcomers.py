@@ -17,15 +17,16 @@ No entry of the ledger records any of this. To the job, such a machine is simply
 """
 
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import TypeVar
 
-from samestep.core.entries import Machine, Start
+from samestep.core.entries import Finding, Machine, Start, Wrong
 from samestep.core.errors import SHORT_OF_MEMORY, TURNED_AWAY, Exit, without_traceback
 from samestep.core.messages.agents import ExitOrder, Heartbeat, Vote
 from samestep.core.reduce.work import has_failed, is_of_bits
 from samestep.protocol.agreement import difference
 from samestep.protocol.layout import contributors, ranks_by_place
+from samestep.protocol.leader import suspects
 from samestep.protocol.leader.term import Term
 
 # The facts of `Start.environment` that may change the bits of any later step.
@@ -66,6 +67,8 @@ class Newcomers:
         machine, start = heartbeat.machine, heartbeat.start
         if order := self._orders.get(machine.id):
             self._port.send(machine.id, order)
+        elif why := suspects.reason_to_keep_out(self._history, machine):
+            self.turn_away(machine, why)
         elif not heartbeat.is_newcomer:
             _remember(self._sound_homes, machine.home, None)
             self._facts.update(start.environment.items() if start else ())
@@ -75,6 +78,12 @@ class Newcomers:
         elif why := self._objection(heartbeat):
             self.turn_away(machine, why)
         return machine.id not in self._orders
+
+    def keep_out(self) -> None:
+        """Call when the ledger has a new finding. See `suspects`."""
+        for heartbeat in [*self._roster.heartbeats.values()]:
+            if why := suspects.reason_to_keep_out(self._history, heartbeat.machine):
+                self.turn_away(heartbeat.machine, why)
 
     def hear(self, vote: Vote) -> None:
         directive = self._term.directive
@@ -97,10 +106,30 @@ class Newcomers:
         self._roster.forget(machine.id)
 
     def settle(self) -> bool:
-        """Turns away the newcomers whose proofs dispute a step. Returns whether there were any.
+        """Turns away the newcomers whose proofs dispute a step. Returns whether there were any."""
+        odd = self._with_other_bits(lambda each: each.is_newcomer and self._may_blame(each.machine))
+        for machine in odd:
+            self.turn_away(machine, _OTHER_BITS)
+        return bool(odd)
 
-        Past 32 machines votes are merged, and those in one vote share the blame.
-        """
+    def relapse(self) -> Finding | None:
+        """A suspect's new workers prove themselves too, and a failure is its second finding."""
+        latest, step = self._history.suspects.latest, self._term.directive.step
+
+        def is_suspect(heartbeat: Heartbeat) -> bool:
+            finding = latest.get(heartbeat.machine.home)
+            return finding is not None and (finding.what is Wrong.SLOT or self._term.balances)
+
+        heard = filter(is_suspect, self._term.member_heartbeats)
+        odd = [each.machine for each in heard if each.follower.has_other_bits]
+        for machine in odd or self._with_other_bits(is_suspect):
+            why = f"step {step}: the new workers at {machine.address} gave other bits for a slot."
+            sound_at = self._history.audits.sound_at_of(machine)
+            return suspects.convict(self._term, machine, Wrong.SLOT, sound_at, why)
+        return None
+
+    def _with_other_bits(self, may_blame: Callable[[Heartbeat], bool]) -> list[Machine]:
+        """Past 32 machines votes are merged, and those in one vote share the blame."""
         view, directive = self._history.view, self._term.directive
         assert view is not None
         voters, attempt = contributors(view, directive.following), (view.number, directive.step)
@@ -108,25 +137,23 @@ class Newcomers:
 
         def new_in(vote: Vote) -> list[Machine]:
             heard = (self._roster.heartbeats.get(voters[place].id) for place in vote.machines)
-            return [each.machine for each in heard if each and each.is_newcomer]
+            return [each.machine for each in heard if each and may_blame(each)]
 
         seats = zip(view.machines, ranks_by_place(view), strict=True)
         witness = next((machine for machine, ranks in seats if directive.witness in ranks), None)
         old = [each for each in votes if any(voters[at] == witness for at in each.machines)]
         known = {key: digest for each in old for key, digest in each.findings.work.items()}
         if not known or any(has_failed(each.findings.work) for each in votes):
-            return False
+            return []
         odd = {
             machine
             for vote in votes
             if (is_of_bits(vote.dispute) and len(vote.machines) > 1)
             or any(known.get(key, x) != x for key, x in vote.findings.work.items())
-            for machine in filter(self._may_blame, new_in(vote))
+            for machine in new_in(vote)
             if machine != witness
         }
-        for machine in sorted(odd, key=voters.index):
-            self.turn_away(machine, _OTHER_BITS)
-        return bool(odd)
+        return sorted(odd, key=voters.index)
 
     def _objection(self, heartbeat: Heartbeat) -> str:
         history, start, failure = self._history, heartbeat.start, heartbeat.failure

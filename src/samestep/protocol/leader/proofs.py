@@ -172,27 +172,41 @@ def _is_self_test(view: View) -> bool:
 # What the user is told when a proof fails.
 
 _STATES_DIFFER = re.compile(
-    r"(before )?step \d+: (the (state's key|weights) .* differs? between|two machines' copies)"
+    r"(before )?step \d+: (the (state's key|weights) .* differs? between"
+    r"|two machines' copies|two runs of the update)"
 )
+_RESTARTED = "A worker was started anew"
 
 
 def explained(exit_order: ExitOrder, history: History) -> str:
     """A halt's reason, with what only the history can add. Any machine may have found the cause."""
-    reason = _with_last_restart(exit_order, history)
-    if exit_order.code is Exit.NOT_REPRODUCIBLE and _STATES_DIFFER.match(reason):
+    reason = with_last_restart(exit_order, history)
+    known, is_open = history.suspects, "`samestep fork RUN" not in reason
+    is_open &= exit_order.code is Exit.NOT_REPRODUCIBLE
+    if known.in_review and not is_open:
+        return exit_order.reason
+    if known.in_review:
+        suspect = known.in_review[-1]
+        return (
+            f"{reason} Before that, the machine at {suspect.machine.address} was outvoted at step "
+            f"{suspect.step}. To compute anew all that it may have spoilt, go on with "
+            f"{fork_command(known.sound_at or 0)}."
+        )
+    if is_open and _STATES_DIFFER.match(reason):
         agreed = max(history.origin, min(history.checks.step, history.matching.upto))
         reason += (
             " Faulty hardware can also cause this: then resume on sound machines. If that exits 4 "
-            f"too, go on from the last state that all ranks shared, with {_fork(agreed)}."
+            "too, go on from the last state that all ranks shared, with "
+            f"{fork_command(min(agreed, known.tie.sound_at) if known.tie else agreed)}."
         )
     return reason
 
 
-def _fork(step: int) -> str:
+def fork_command(step: int) -> str:
     return f"`samestep fork RUN --at {step} --dir NEW`"
 
 
-def _with_last_restart(exit_order: ExitOrder, history: History) -> str:
+def with_last_restart(exit_order: ExitOrder, history: History) -> str:
     """Notes the last restart, if that may have exposed the cause."""
     ranks_differ = exit_order.code in (Exit.MISMATCH, Exit.NOT_REPRODUCIBLE)
     views = reversed(history.recent_views)
@@ -204,6 +218,8 @@ def _with_last_restart(exit_order: ExitOrder, history: History) -> str:
     ]
     if not suspects or exit_order.code in (Exit.FINISHED, Exit.STOPPED):
         return exit_order.reason
+    if _RESTARTED in exit_order.reason:  # As a finding had it.
+        return exit_order.reason
     view, words = suspects[0], without_traceback(exit_order.reason)
     sentence = words if words.endswith((".", "?")) else f"{words}."
     names = [*history.checks.saved, *history.checks.unsaved]
@@ -214,7 +230,7 @@ def _with_last_restart(exit_order: ExitOrder, history: History) -> str:
         "result hold a timing, or can the script not start twice?"
     )
     return (
-        f"{sentence} A worker was started anew at step {view.start} ({view.reason}), and then had "
+        f"{sentence} {_RESTARTED} at step {view.start} ({view.reason}), and then had "
         f"only what is in `state`. {cause}"
     ) + exit_order.reason.removeprefix(words)
 
@@ -252,7 +268,8 @@ def refuted(
     elif not causes:
         remedy += " Faulty hardware, then or now, can also cause this."
         if in_results and step < history.cursor:
-            remedy += f" If it has spoilt the committed step, compute that anew with {_fork(step)}."
+            fork = fork_command(step)
+            remedy += f" If it has spoilt the committed step, compute that anew with {fork}."
     if would_lack_modes(history, step):
         remedy += (
             " Releases up to 0.2 did not save the modes of layers. If the loop changes one, "

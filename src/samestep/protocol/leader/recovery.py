@@ -71,6 +71,8 @@ def latest_restore(history: History, policy: Policy, heartbeats: Sequence[Heartb
         provable = history.checks.provable
     if (failed := _failed_pass(history, heartbeats)) is not None:
         provable = min(provable, failed)
+    if (sound_at := history.suspects.sound_at) is not None:
+        provable = min(provable, sound_at)
     if policy.replay_from is None:
         provable = min(provable, history.matching.upto)
     return min(latest_start(history, policy), max(provable, history.origin))
@@ -218,6 +220,7 @@ def plan_recovery(
         return None
     rebuilds = _begins_again(history, policy) and bool(history.checks.unsaved)
     must_prove = history.edited or history.refuted or history.trial or ends_unmatched(history)
+    must_prove = must_prove or history.suspects.sound_at is not None
     if not (must_prove or rebuilds or policy.recover is Recover.ORIGIN):
         found = newest_checkpoint(history, heartbeats, last, latest_start(history, policy))
     if found:
@@ -249,6 +252,7 @@ def _live_state(
         return -1, []
     old = {each.id for each in view.machines}
     answers = [heartbeats[each.id] for each in machines if each.id in old]
+    answers = [each for each in answers if not history.suspects.predates_review(each.view)]
     intact = tuple(machines) == view.machines and least_trust(answers) is Trust.TRUSTED
     if policy.recover is Recover.ORIGIN and not intact:
         return -1, []

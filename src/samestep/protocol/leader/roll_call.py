@@ -23,7 +23,15 @@ from samestep.core.reduce.spec import spell
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import first_job_id
 from samestep.protocol.layout import ranks_by_place
-from samestep.protocol.leader import carried, departures, entering, shards, survivor, unstarted
+from samestep.protocol.leader import (
+    carried,
+    departures,
+    entering,
+    shards,
+    survivor,
+    suspects,
+    unstarted,
+)
 from samestep.protocol.leader.cover import Cover
 from samestep.protocol.leader.leavers import Leavers, reason_to_stay
 from samestep.protocol.leader.proofs import least_trust, rank_to_restart
@@ -122,6 +130,7 @@ class RollCall:
             return None
         wanted, resize = self._term.wanted_machines, self._end.resize
         roster, now, old = self._roster, self._port.now(), self._job_machines
+        resize |= self._history.suspects.compares_states and 0 < len(old) < wanted
         departures.review(self._term)
         roster.going.difference_update(self._end.late)  # They follow until the step has ended.
         if self._term.stop_requested and (view := self._stop_without_unstarted()):
@@ -136,6 +145,12 @@ class RollCall:
         # An empty folder at a holder's old address proves nothing, since its disk may have moved.
         self._complete_at = now if complete_at is None else complete_at
         patient = now - max(self._complete_at, roster.called_at) <= roster.policy.machine_timeout_s
+        if (reviewers := suspects.for_review(self._term, machines)) is None:
+            if not patient:
+                raise suspects.lacks_spare(self._history)
+            self._wait_for("a spare, to check the work of a suspect")
+            return None
+        machines = suspects.reseated(self._history, reviewers)
         recovery, behind = self._plan_to_cover(machines) or (None, ())
         if recovery is None and not self._all_answered(set(self._members)):
             self._wait_for_answers(self._unanswered)

@@ -11,7 +11,7 @@ unless the agents' options ask for another size.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from itertools import product, takewhile
 from math import inf, ldexp
 
@@ -55,6 +55,7 @@ class Roster:
         self.notices: dict[int, float] = {}  # When each agent that has had notice will be gone,
         self.going: set[int] = set()  # and those members that the next view is to leave out.
         self.unstarted: set[int] = set()  # See `unstarted.py`. They are out until the next commit.
+        self.benched: Callable[[], Collection[str]] = tuple  # By home. See `SuspectRecord`.
 
     def hear(self, heartbeat: Heartbeat, now: float) -> bool:
         """Returns False for a heartbeat that a newer one has overtaken."""
@@ -163,7 +164,7 @@ class Roster:
     def should_resize(self, members: Sequence[Machine], wanted: int) -> bool:
         if wanted <= len(members):
             return wanted < len(members)
-        unusable = self._unusable(members) | self.unstarted | self.notices.keys()
+        unusable = self._unusable(members) | self._avoided | self.notices.keys()
         available = len(self.heartbeats.keys() - unusable)
         elastic = (self.policy.min_machines is not None or self.may_shrink) and self._quiet
         return available >= wanted or (elastic and available > len(members))
@@ -184,12 +185,12 @@ class Roster:
             # Under churn it may never be calm enough for a resize, so it also grows at a loss.
             loses = any(each.id in self.going or self.lost(each) for each in members)
             grows = resize or (loses and wanted > len(members))
-            unready |= self._left_out(members, wanted, grows) | self.going | self.unstarted
+            unready |= self._left_out(members, wanted, grows) | self.going | self._avoided
             without = self._fill(members, wanted, grows, unready)
             if not isinstance(without, str) and not self._leaving:
                 return without
-        if self.unstarted:
-            without = self._fill(members, wanted, resize, left_out | self.unstarted)
+        if avoided := self._avoided:
+            without = self._fill(members, wanted, resize, left_out | avoided)
             if not isinstance(without, str):
                 return without
         if self._leaving:
@@ -248,6 +249,11 @@ class Roster:
         names = ", ".join(" and ".join(pair) for pair in ends[:_NAMED_LINKS])
         more = len(ends) - _NAMED_LINKS
         return names and f"the link between {names}" + f", and {more} more" * (more > 0)
+
+    @property
+    def _avoided(self) -> set[int]:
+        homes = self._agent_by_home
+        return self.unstarted.union(homes[each] for each in self.benched() if each in homes)
 
     @property
     def _quiet(self) -> bool:

@@ -15,7 +15,15 @@ from samestep.core.messages.agents import (
 )
 from samestep.protocol.agreement import Agreement
 from samestep.protocol.layout import among_contributors, may_leave_one, vote_heads
-from samestep.protocol.leader import carried, departures, entering, proofs, shards, survivor
+from samestep.protocol.leader import (
+    carried,
+    departures,
+    entering,
+    odd_states,
+    proofs,
+    shards,
+    survivor,
+)
 from samestep.protocol.leader.audits import Audits
 from samestep.protocol.leader.closing import REPLAYED, close_step
 from samestep.protocol.leader.commits import state_check
@@ -38,7 +46,8 @@ class Running:
         self._admitting = self._nears_stop = self._resizing = self._resize_is_due = False
         self._heirs_are_ready = False  # Those that take the places of machines with notice.
         self._told_at: int | None = None  # The first step that began after it knew of those.
-        self._tally = Tally(view.number, view.start)
+        self._tally = self._last_tally = Tally(view.number, view.start)
+        self._misfit: Heartbeat | None = None  # The first that has one.
         self._witness: int | None = None
         self._hashes = self._marks = False
         self._parting: EndOfView | None = None  # It waits until the ranks have compared states.
@@ -98,6 +107,8 @@ class Running:
         # A heartbeat of an older view may be a dead agent's, from before the program was changed.
         if isinstance(message, Heartbeat) and message.view == self._view.number:
             self._monitor.hear(message)
+            if message.misfit and message.machine.id in self._term.members:
+                self._misfit = self._misfit or message
             self._has_lost_keeper |= self._loses_keeper(message)
             if self._cover.hear(message):
                 self._term.tell_all(replace(self._term.directive, held_back=self._cover.held_back))
@@ -110,6 +121,7 @@ class Running:
             if isinstance(message, Heartbeat) and self._tally.unlisted.intersection(vote.listers):
                 self._term.port.send(message.machine.id, ListAgain(vote.view, self._tally.step))
         is_urgent = self._may_admit or bool(self._monitor.fault) or self._has_lost_keeper
+        is_urgent |= self._misfit is not None
         return (vote is not None and self._all_voted) or is_urgent
 
     def _loses_keeper(self, heartbeat: Heartbeat) -> bool:
@@ -123,6 +135,10 @@ class Running:
     def decide(self, *, review: bool) -> Entry | EndOfView | None:
         """With `review`, it also looks for faults. Raises `MustHalt`."""
         term, monitor = self._term, self._monitor
+        if self._misfit:
+            return odd_states.judge_misfit(term, self._view, self._misfit, self._last_tally.since)
+        if self._tally.difference:  # Nothing else may end the view, or that would be forgotten.
+            return self._count_votes(review=review)
         if self._view.shards and self._view.behind and not self._cover.is_on(term.directive.step):
             return EndOfView("the step needs every rank", planned=True)
         if self._has_lost_keeper and not monitor.fault:
@@ -186,6 +202,12 @@ class Running:
             self._cover.stop_lingering(term.directive.step)
             self.refresh()
         return self._review.contributor_late()
+
+    def _count_votes(self, *, review: bool) -> Entry | None:
+        monitor, tally = self._monitor, self._tally
+        if self._all_voted or monitor.fault:
+            return odd_states.judge(self._term, self._view, tally)
+        return monitor.review(self._opened_serial, tally, all_voted=False) if review else None
 
     def pass_step(self) -> EndOfView | None:
         """The step is committed, or its replay matched.
@@ -403,6 +425,7 @@ class Running:
         ends = term.stop_requested or (policy.until is not None and step + 1 >= policy.until)
         is_plain = step != history.limit and step != self._self_test_step
         is_plain &= not (history.audits.is_disputed and step == history.cursor)
+        is_plain &= not history.suspects.compares_states
         return ends or not is_plain or history.skips(step) or policy.keeps(step)
 
     def _open(self, step: int) -> Directive:
@@ -410,7 +433,7 @@ class Running:
         term, until = self._term, self._term.roster.policy.until
         self._stopping.open(step, checked=self._tally.checked)
         self._nears_stop = term.stop_requested or step + 1 == until
-        self._tally = Tally(self._view.number, step)
+        self._last_tally, self._tally = self._tally, Tally(self._view.number, step)
         self._opened_serial, self._opened_at = term.directive.serial + 1, term.port.now()
         self._marks = not self._view.shards and survivor.has_unmarked(term, self._cover.following)
         self._counts = entering.counts(term, self._cover, self._view, step)
@@ -453,6 +476,8 @@ class Running:
         ended = min(history.checks.step, matched)  # All have ended the passes below.
         if not (history.matching.owed or term.balances):
             ended = max(ended, ahead - 1)
+        if history.suspects.compares_states:  # The program is to do all that it did then.
+            ended = min(ended, history.suspects.sound_at or 0)
         cover, routing = self._cover, term.routing_choice.routing
         slots = recorded.slots if recorded else history.slots
         term.pace.fit_slots(slots, term.routing_choice.sides)
@@ -472,6 +497,7 @@ class Running:
             check=policy.keeps(step)
             or self._nears_stop
             or self._marks
+            or history.suspects.compares_states
             or step in history.marked
             or action is Action.CLOSE
             or matched < ahead <= step
@@ -492,6 +518,7 @@ class Running:
             all_keep_from=cover.all_keep_from,
             hashes=self._hashes,
             past=history.past,
+            step_s=history.step_s,
             written=history.written,
             reading=history.reading,
             held_back=cover.held_back,

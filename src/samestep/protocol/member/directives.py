@@ -5,7 +5,7 @@ There is no separate message for a commit. When a directive of the same view nam
 the step that this machine voted for is in the ledger, and only then do the workers move on.
 """
 
-from samestep.core.entries import View
+from samestep.core.entries import StateSource, View
 from samestep.core.messages.agents import (
     Action,
     Directive,
@@ -133,6 +133,8 @@ class Directives:
         context.place = place = view.machines.index(me) if me in view.machines else None
         self._has_served |= place is not None
         self._heartbeats.forget_trouble()
+        if view.source is not StateSource.LIVE:
+            self._heartbeats.forget_misfit()
         self._port.network.enter(view)
         self._steps.begin_view(view, step, continuous=continuous)
         if place is None:

@@ -17,9 +17,10 @@ from samestep.core.messages.agents import (
     Trust,
 )
 from samestep.core.messages.saving import Saved
+from samestep.core.messages.shards import Misfit
 from samestep.core.reduce.teams import Learned
 from samestep.protocol import borders
-from samestep.protocol.halt import MustHalt
+from samestep.protocol.halt import MustHalt, OtherWeights
 from samestep.protocol.member.context import Context
 from samestep.protocol.member.worker import Phase
 
@@ -33,6 +34,7 @@ class Heartbeats:
         self.own_policy = own_policy  # The options that this agent was started with.
         self.trouble = ""  # Why this view cannot go on.
         self.failure: ExitOrder | None = None  # Why the job cannot go on.
+        self._misfit: Misfit | None = None
         self.followed = False
         self.commits = 0  # Those that this machine has voted for.
         self.enlisted = False  # Whether this agent has seen the job commit a step.
@@ -88,6 +90,7 @@ class Heartbeats:
         """Asks the leader to halt the job."""
         if self.failure is None:
             self.failure = halt.exit_order
+            self._misfit = halt.misfit if isinstance(halt, OtherWeights) else None
             self.send()
 
     def unreachable(self, machine: Machine, reason: str) -> None:
@@ -134,6 +137,11 @@ class Heartbeats:
         """Call on entering a new view."""
         self.trouble, self._unreachable = "", set()
 
+    def forget_misfit(self) -> None:
+        """Call on entering a view that runs that step again."""
+        if self._misfit is not None:
+            self.failure = self._misfit = None
+
     # The message itself.
 
     def build(self) -> Heartbeat:
@@ -155,6 +163,7 @@ class Heartbeats:
             trouble=self.trouble,
             unreachable=tuple(self._unreachable),
             failure=self.failure,
+            misfit=self._misfit if self.failure else None,
             vote=attempt.vote if attempt and idle else None,
             saved=self._saved,
             learned=self.learned,

@@ -11,13 +11,14 @@ from functools import partial
 
 import numpy as np
 
-from samestep.core.entries import digest_of
+from samestep.core.entries import Machine, digest_of
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Action
 from samestep.core.messages.peers import OfSums, SubtreeOffer, SubtreeWanted
 from samestep.core.messages.shards import (
     Build,
     HeldPieces,
+    Misfit,
     NewWeights,
     PieceDone,
     PieceSum,
@@ -38,7 +39,7 @@ from samestep.core.shards.specs import (
     WEIGHTS,
     Specs,
 )
-from samestep.protocol.halt import MustHalt
+from samestep.protocol.halt import MustHalt, OtherWeights
 from samestep.protocol.member.backlog import Backlog
 from samestep.protocol.member.exchange import Exchange
 from samestep.protocol.member.gauge import Gauge
@@ -195,19 +196,19 @@ class ShardedStep:
         if self._awaited or None in self._tried.values() or not pieces.is_complete:
             return False
         for piece, checksum in self._tried.items():
-            self._compare(piece, self._weights[piece][1], checksum)
+            if checksum != self._weights[piece][1]:
+                raise MustHalt(Exit.NOT_REPRODUCIBLE, self._other_weights(piece))
         return all(piece in self._sums for piece in self._updated or () if piece in pieces.owners)
 
     def for_vote(self) -> HeldPieces | None:
-        pieces, digests = self._pieces, dict[int, int]()
+        pieces, place = self._pieces, self._layout.place
         if pieces.specs is None:
             return None
-        copysets = pieces.placement.owners if pieces.placement else ()
-        for piece in pieces.owners if pieces.is_complete else ():
-            copyset = copysets[piece]
-            digests[copyset] = digest_of((digests.get(copyset), pieces.held[piece].block))
+        held = pieces.owners if pieces.is_complete else {}
+        digests = {place: {piece: digest_of(pieces.held[piece].block) for piece in held}}
+        weights = {x: each[1] for x, each in self._weights.items() if held.get(x) == place}
         updates = self._updated is not None if self._local_workers.voters else None
-        return HeldPieces(pieces.specs.sharding, digests, updates, pieces.footprint)
+        return HeldPieces(pieces.specs.sharding, digests, updates, pieces.footprint, weights)
 
     def commit(self) -> None:
         """Has the workers update the pieces, and then take the new weights."""
@@ -223,7 +224,8 @@ class ShardedStep:
                 continue
             worker, held = min(workers, key=loads.__getitem__), pieces.held[piece]
             loads[worker] += lengths[piece]
-            check = partial(self._check_written, piece, self._weights[piece][1])
+            owner = self._layout.view.machines[pieces.owners[piece]]
+            check = partial(self._check_written, piece, owner, self._weights[piece][1])
             order = Update(piece, Writing.COPY if held.readers else Writing.IN_PLACE)
             self._order(worker, order, held.data, pieces.write(piece, worker, check))
         for piece in self._updated:
@@ -300,14 +302,14 @@ class ShardedStep:
             if self._pieces.owners[piece] == self._layout.place:
                 self._exchange.contribute(self._specs.weights(piece), (0, 1), weights)
 
-    def _check_written(self, piece: int, published: int, done: PieceDone) -> None:
-        self._compare(piece, published, done.weights)
+    def _check_written(self, piece: int, owner: Machine, published: int, done: PieceDone) -> None:
+        if done.weights != published:
+            misfit = Misfit(self._step, piece, owner, published, done.weights)
+            raise OtherWeights(self._other_weights(piece), misfit)
 
-    def _compare(self, piece: int, published: int, found: int | None) -> None:
-        if found != published:
-            raise MustHalt(
-                Exit.NOT_REPRODUCIBLE,
-                f"step {self._step}: two runs of the update gave other weights for piece {piece} "
-                "of the sharded state. The functions given to `Sharded` and its `update` must "
-                "depend only on the piece and on `state`, and change only the piece.",
-            )
+    def _other_weights(self, piece: int) -> str:
+        return (
+            f"step {self._step}: two runs of the update gave other weights for piece {piece} "
+            "of the sharded state. The functions given to `Sharded` and its `update` must "
+            "depend only on the piece and on `state`, and change only the piece."
+        )

@@ -1,0 +1,197 @@
+"""A machine whose memory changes its state. The program plants that, by machine or by rank."""
+
+import re
+
+import pytest
+
+pytestmark = pytest.mark.slow
+PROGRAM = """
+import hashlib, os, time
+import numpy as np
+import samestep
+
+def once(name):
+    try:
+        os.close(os.open(name, os.O_CREAT | os.O_EXCL))
+    except FileExistsError:
+        return False
+    return True
+
+def flip(array, bit):
+    array.reshape(-1).view(np.uint32)[0] ^= 1 << bit
+
+# The faulty machine is the one that first has this rank. Its workers all have one parent.
+rank, machine = int(os.environ["RANK"]), f"machine-{{os.getppid()}}"
+if rank == {first_rank} and os.path.exists("faulty") and once("chosen"):
+    once(machine)
+is_faulty = lambda: os.path.exists(machine)
+state = dict(w=np.ones({size}, np.float32), n=0)
+if {sharded}:
+    first = lambda piece: dict(m=np.ones_like(piece.weights), seen=np.ones(1, np.float32))
+    state["weights"] = weights = {{f"w{{x}}": np.ones(1 << 18, np.float32) for x in range(4)}}
+    state["moments"] = moments = samestep.Sharded(weights, first, copies={copies})
+
+def update(piece):
+    n = state["n"]
+    {update}
+    piece.state["m"] += piece.sum
+    piece.weights += piece.state["m"]
+
+def body(step):
+    time.sleep({step_s})
+    for part in step.parts:
+        part.contribute("g", np.sin(state["w"][:4] + np.float32(part.ids.sum())))
+        for name, each in weights.items() if {sharded} else ():
+            moments.contribute(part, name, np.full_like(each, part.ids.sum() % 7))
+    if {sharded}:
+        moments.update(step, update)
+    return step.result("g")
+
+data = samestep.Manifest.from_counts([8 * {steps}])
+with samestep.join(data, seed=1, global_batch=8, slots=8, state=state, balance={balance}) as job:
+    for step, total in job.steps(body):
+        state["w"][:4] -= total / 64
+        state["n"] = n = step.number + 1
+        {loop}
+arrays = [state["w"], *state.get("weights", {{}}).values()]
+print("MODEL", hashlib.sha256(b"".join(each.tobytes() for each in arrays)).hexdigest())
+"""
+USUAL = {"first_rank": 2, "size": 4, "steps": 20, "step_s": 0, "loop": "", "update": ""}
+USUAL |= {"sharded": False, "copies": 2, "balance": False}
+LARGE = 1 << 20  # Such a state is compared at every eighth step.
+# A checkpoint or a time-out would add a comparison, and could do so just after the flip.
+UNTIMED = "--checkpoint-every", 100_000, "--machine-timeout", 600, "--deadline", 600
+WHEN = {
+    "once": "n == 11 and is_faulty() and once('flipped')",
+    "always": "n >= 11 and is_faulty()",
+    "one in four": "n % 4 == 3 and is_faulty()",
+}
+
+
+class Job:
+    def __init__(self, shell, *options, machines=3, **places):
+        self._shell, self._options = shell, ("--machines", machines, *UNTIMED, *options)
+        (shell.folder / "train.py").write_text(PROGRAM.format(**USUAL | places))
+
+    def run(self, code=0, folder="run"):
+        line = "run", "--dir", folder, "--coordinators", 1, *self._options, "train.py"
+        return self._shell.run(*line, code=code)
+
+    def with_fault(self, code=0):
+        (self._shell.folder / "faulty").touch()
+        done = self.run(code)
+        (self._shell.folder / "faulty").unlink()
+        return done
+
+    def sound_model(self):
+        return model(self._shell.run("run", "--dir", "sound", "--coordinators", 1, "train.py"))
+
+    def fork_from(self, halted):
+        (line,) = re.findall(r"`samestep (fork [^`]*)`", halted.messages[-1])
+        self._shell.run(*line.replace("RUN", "run").replace("NEW", "fork").split())
+        return self.run(folder="fork")
+
+    def status(self):
+        return self._shell.run("status", "--dir", "run", "--json").json
+
+    def suspects(self):
+        return [(x["home"][-7:], x["what"], x["kept_out"]) for x in self.status()["suspects"]]
+
+
+def model(done):
+    (only,) = set(re.findall(r"MODEL (\w+)", done.out))
+    return only
+
+
+@pytest.mark.parametrize(
+    ("when", "bit", "balance"),
+    [("once", 0, False), ("once", 25, True), ("always", 0, True), ("one in four", 25, False)],
+)
+def test_a_job_goes_on_after_a_flipped_bit(shell, when, bit, balance):
+    job = Job(shell, balance=balance, loop=f"if {WHEN[when]}: flip(state['w'], {bit})")
+    assert model(job.with_fault()) == job.sound_model()
+    assert job.suspects() == [("agent-2", "state", when != "once")]
+    assert "agent-2): a wrong state at step" in shell.run("status", "--dir", "run").out
+    assert "samestep_suspects 1.0" in shell.run("metrics", "--dir", "run").out
+
+
+def test_one_of_a_machines_workers_is_outvoted(shell):
+    job = Job(shell, "--workers", 2, loop=f"if {WHEN['once']}: flip(state['w'], 0)")
+    assert model(job.with_fault()) == job.sound_model()
+    assert job.suspects() == [("agent-1", "state", False)]
+
+
+def test_a_flip_that_has_reached_no_result_costs_only_a_replay(shell):
+    job = Job(shell, size=LARGE, loop=f"if {WHEN['once']}: flip(state['w'][9:], 22)")
+    assert model(job.with_fault()) == job.sound_model()
+
+
+def test_a_long_step_compares_a_large_state_before_its_commit(shell):
+    loop = f"if {WHEN['once']}: flip(state['w'], 22)"
+    job = Job(shell, size=LARGE, steps=13, step_s=0.3, loop=loop)
+    assert model(job.with_fault()) == job.sound_model()
+
+
+@pytest.mark.parametrize("when", ["once", "always"])
+def test_a_spoilt_commit_is_named_by_every_resume_and_its_fork_is_sound(shell, when):
+    job = Job(shell, size=16 * LARGE, loop=f"if {WHEN[when]}: state['w'][0] *= 1.5")
+    halted = job.with_fault(code=4)
+    assert "agent-2) had a wrong state" in halted.messages[-1]
+    assert "Step 11 is the first that is wrong" in halted.messages[-1]
+    assert job.run(code=4).messages[-1] == halted.messages[-1]
+    assert job.status()["in_doubt_from"] <= 11
+    assert model(job.fork_from(halted)) == job.sound_model()
+
+
+@pytest.mark.parametrize(
+    "mistake",
+    ["job.rank == 0 and n == 11", "job.rank == 2 and n == 11 and not step.replayed"],
+)
+def test_a_change_that_follows_the_rank_is_the_programs(shell, mistake):
+    job = Job(shell, size=LARGE, balance=True, loop=f"if {mistake}: state['w'][9] += 1")
+    for _ in "the run", "its resume":
+        told = job.run(code=4).messages[-1]
+        assert "the state's key 'w' differs between rank" in told
+        assert "the cause is the program" in told
+        assert job.suspects() == []
+
+
+def test_a_single_change_on_rank_0_is_not_undone_unasked(shell):
+    job = Job(shell, first_rank=0, loop=f"if {WHEN['once']}: state['w'] += 1")
+    assert "programs often treat rank 0 differently" in job.with_fault(code=4).messages[-1]
+    assert model(job.run()) == job.sound_model()
+
+
+def test_the_machine_of_rank_0_is_kept_out_if_it_differs_under_another_rank_too(shell):
+    job = Job(shell, first_rank=0, loop=f"if {WHEN['always']}: flip(state['w'], 0)")
+    assert model(job.with_fault()) == job.sound_model()
+    assert job.suspects() == [("agent-0", "state", True)]
+
+
+def test_two_machines_cannot_outvote_each_other(shell):
+    job = Job(shell, machines=2, first_rank=1, loop=f"if {WHEN['once']}: flip(state['w'], 0)")
+    halted = job.with_fault(code=4)
+    assert job.suspects() == []
+    assert model(job.fork_from(halted)) == job.sound_model()
+
+
+@pytest.mark.parametrize(
+    ("when", "copies"), [("once", 2), ("once", 3), ("always", 2), ("one in four", 3)]
+)
+def test_a_job_goes_on_after_a_flip_in_a_holders_state(shell, when, copies):
+    condition = WHEN[when].replace("once('flipped')", "not job.restarted")
+    update = f"if {condition}: piece.state['seen'].view(np.uint32)[0] += 1"
+    job = Job(shell, machines=4, sharded=True, copies=copies, update=update)
+    assert model(job.with_fault()) == job.sound_model()
+    assert job.suspects() == [("agent-2", "piece", when != "once")]
+
+
+@pytest.mark.parametrize("first_rank", [2, 3])
+def test_wrong_moments_that_have_reached_the_weights_lead_to_a_sound_fork(shell, first_rank):
+    update = f"if {WHEN['always']}: flip(piece.state['m'], 25)"
+    job = Job(shell, machines=4, sharded=True, first_rank=first_rank, update=update)
+    halted = job.with_fault(code=4)
+    assert f"agent-{first_rank}) had a wrong update" in halted.messages[-1]
+    assert "Step 11 is the first that is wrong" in halted.messages[-1]
+    assert job.run(code=4).messages[-1] == halted.messages[-1]
+    assert model(job.fork_from(halted)) == job.sound_model()

@@ -1,0 +1,109 @@
+"""One machine's memory changes its state, or the program does so on one rank, among other faults.
+
+Only a faulty machine is named or kept out. A halt that names the first wrong step is right about
+it. No job commits on top of a wrong step that it has reviewed, or past the program's mistake.
+"""
+
+import re
+from functools import partial
+
+from msgspec.structs import replace
+
+from samestep.core.entries import Commit, Finding, Finish, Halt, Policy
+from samestep.core.errors import TURNED_AWAY
+
+from . import job as jobs
+from . import program
+from .drifts import Drifts
+from .referee import Referee
+from .world import require
+
+
+class Flips(Drifts):
+    home, first, chance = None, 0, 0.0  # The faulty machine, and how often it errs after `first`.
+
+    def passed(self, worker, task):
+        if worker.agent.home is self.home and task.step >= self.first:
+            errs = not self.happened or self._world.random.random() < self.chance
+            self.once.update([worker] * errs)
+        super().passed(worker, task)
+
+
+class HardwareReferee(Referee):
+    def __init__(self, job):
+        super().__init__(job)
+        self.drifts, self._in_doubt = Flips(job.world, self.history), False
+
+    def first_wrong_step(self):
+        wrong = (
+            step
+            for step, results in self._applied.items()
+            if results["grad"].tobytes() != self._results[step]["grad"].tobytes()
+        )
+        return min(wrong, default=None)
+
+    def reported(self, index, entry):
+        flips, events = self.drifts, self._world.events
+        match entry:
+            case Finding():
+                is_faulty = flips.home and entry.machine.address == flips.home.address
+                require(is_faulty or flips.always, "a sound machine is named")
+                require(is_faulty or not entry.is_final, "a sound machine is kept out")
+                events["faulty machine named"] += bool(is_faulty)
+                events["faulty machine kept out"] += entry.is_final
+                self._in_doubt = True
+            case Commit() | Finish() if self._in_doubt:
+                require(not flips.always, "the job went on without the program's change")
+                require(self.first_wrong_step() is None, "the job went on after a wrong step")
+                events["review passed"] += 1
+                self._in_doubt = False
+            case Halt() if named := re.search(r"Step (\d+) is the first that is", entry.reason):
+                require(int(named[1]) == self.first_wrong_step(), "another step is the first wrong")
+                events["first wrong step named"] += 1
+            case Halt():
+                events["difference that follows the rank"] += "then went to" in entry.reason
+        super().reported(index, entry)
+
+
+class HardwareJob(jobs.Job):
+    REFEREE = HardwareReferee
+
+    def left(self, agent, exit_order):
+        if not exit_order.reason.startswith(f"{TURNED_AWAY}it had a wrong"):
+            super().left(agent, exit_order)
+
+
+class HardwareFaults(jobs.JobFaults):
+    def __init__(self, job, budget, most):
+        super().__init__(job, min(budget, most))
+        self.kinds = [each for each in self.kinds if each != "misbehave"] + ["kill_worker"]
+
+
+def simulate(world):
+    random = world.random
+    machines = random.choice([3, 4, 6])
+    policy = Policy(
+        machines,
+        min_machines=random.choice([None, None, 3]),
+        deadline_s=0.6,
+        machine_timeout_s=1.0,
+        checkpoint_every_s=random.choice([0.2, 300.0]),
+    )
+    with jobs.shrunk(random):
+        job = HardwareJob(
+            world,
+            coordinators=random.choice([1, 3]),
+            workers=[random.choice([1, 1, 2])] * (machines + 1),
+            policy=policy,
+            steps=12,
+            slots=random.choice([None, 7, 16]),
+        )
+        job.start = replace(job.start, balance=bool(job.slots) and random.random() < 0.5)
+        job.habits = program.Habits(period=random.choice([1, 1, 4]))
+        flips, step = job.referee.drifts, random.randint(1, 11)
+        if random.random() < 0.25:
+            flips.always = random.randrange(machines), step
+        else:
+            flips.home, flips.first = job.homes[f"a{random.randrange(machines)}"], step
+            flips.chance = random.choice([0, 0.25, 1])
+        jobs.run_to_the_end(job, partial(HardwareFaults, most=random.choice([0, 2, 6])))
