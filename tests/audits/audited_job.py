@@ -181,13 +181,12 @@ def in_trainer():
         "out",
         max_steps=args.steps,
         per_device_train_batch_size=2,
-        gradient_accumulation_steps=args.slots,
         save_strategy="no",
         report_to=[],
         use_cpu=True,
         disable_tqdm=True,
     )
-    trainer = Audited(model := Model(8, 1), arguments, train_dataset=data)
+    trainer = Audited(model := Model(8, 1), arguments, train_dataset=data, slots=args.slots)
     trainer.train()
     return model.weight.detach().numpy()
 

@@ -25,6 +25,7 @@ from samestep.core.entries import (
     Doubt,
     Finding,
     Recover,
+    StateSource,
     View,
     Wrong,
     digest_of,
@@ -51,6 +52,12 @@ class Audits:
     def __init__(self, term: Term, view: View) -> None:
         self._term, self._view, self._record = term, view, term.history.audits
         self._world_size = view.world_size
+        if (
+            term.roster.policy.audit
+            and not view.machines[1:]
+            and view.source is not StateSource.LIVE
+        ):
+            term.port.warn("--audit does nothing while the job has only one machine")
 
     def order(self, step: int, *, is_busy: bool) -> Audit | None:
         """For a step that is run. None is sampled if it `is_busy` with new workers."""

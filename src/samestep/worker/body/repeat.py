@@ -32,7 +32,8 @@ class Repeat(StandIn):
         with self._lock:
             self.check_open()
             self._note_group(name, members)
-            self.opinions.add(slot, name, as_array(view_of(value)))
+            self.opinions.add(slot, name, array := as_array(view_of(value)))
+            self._buffers.pop((array.ctypes.data, array.nbytes), None)
 
     def add_leaf(
         self, spec: Spec, slot: int, values: NDArray[Any] | None, own: Bytes | None = None
