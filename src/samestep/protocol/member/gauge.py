@@ -13,7 +13,8 @@ from samestep.core.reduce.spec import Spec
 from samestep.protocol.layout import MachineLayout
 from samestep.protocol.ports import MemberPort
 
-_THREAD_BYTES = 1 << 20  # Reading less takes no longer than waking a thread.
+# By an element's size. To measure fewer bytes takes no longer than waking a thread.
+_THREAD_BYTES = {2: 256 << 10, 4: 4 << 20, 8: 4 << 20}
 
 
 class Gauge:
@@ -51,7 +52,7 @@ class Gauge:
     def add(self, dtype: str, values: NDArray[Any]) -> None:
         if not self.is_on:
             return
-        if values.nbytes < _THREAD_BYTES:
+        if values.nbytes < _THREAD_BYTES[values.itemsize]:
             self.squares[dtype] = self.squares.get(dtype, 0.0) + rough_squares(values)
         else:
             self._running += 1

@@ -86,7 +86,8 @@ class Steps:
 
     def void(self) -> None:
         """An odd machine had a part in this step's results, which bodies may have used."""
-        self._earlier, self._earlier_ahead = {}, (0, {})
+        self._earlier = {}
+        self._earlier_ahead = 0, {}
         for worker in self._context.local_workers.all:
             if worker.own_run is not None and not worker.own_run.follows:
                 worker.own_run.is_spent = True
