@@ -46,8 +46,8 @@ def train(args: argparse.Namespace) -> None:
                 weights -= np.float32(1e-6) * total["grad"]
 
 
-def measure(args: argparse.Namespace, options: list[str]) -> tuple[float, int, int]:
-    """The steps a second, how many of them were audited, and the job's digest."""
+def measure(args: argparse.Namespace, options: list[str]) -> tuple[float, float, int]:
+    """The steps a second, the share of the time that audited steps added, and the job's digest."""
     with launch.scratch() as folder:
         layout = f"--machines={args.machines}", f"--dir={folder / 'run'}"
         line = launch.SAMESTEP, "run", *layout, *options, __file__, "--worker", *sys.argv[1:]
@@ -56,8 +56,9 @@ def measure(args: argparse.Namespace, options: list[str]) -> tuple[float, int, i
             sys.exit(done.stderr)
         ledger = LedgerReader.read(folder / "run")
     commits = [ledger.commit(step) for step in range(WARMUP - 1, WARMUP + args.steps)]
-    audited = sum(bool(each.audited and each.audited.passed) for each in commits[1:])
-    return args.steps / (commits[-1].time - commits[0].time), audited, ledger.history.chain
+    audited = np.array([bool(each.audited and each.audited.passed) for each in commits[1:]])
+    took_s = np.diff([each.time for each in commits])
+    return 1 / took_s.mean(), 1 - took_s[~audited].mean() / took_s.mean(), ledger.history.chain
 
 
 def main() -> None:
@@ -75,8 +76,8 @@ def main() -> None:
         return train(args)
     rates, digests = {"--audit=0": [], "default": []}, set()
     for name in [*rates] * args.repeats:
-        rate, audited, digest = measure(args, [name] * (name != "default"))
-        print(f"{name:10} {rate:9.2f} steps/s, {audited} steps audited", flush=True)
+        rate, added, digest = measure(args, [name] * (name != "default"))
+        print(f"{name:10} {rate:9.2f} steps/s, repeats took {added:.2%}", flush=True)
         rates[name].append(rate)
         digests.add(digest)
     if len(digests) > 1:
