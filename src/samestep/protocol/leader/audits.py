@@ -208,6 +208,15 @@ class Audits:
         )
 
 
+def extra_work(term: Term) -> float:
+    """How many usual steps this step's audit is worth."""
+    audit, view = term.directive.audit, term.history.view
+    if not (audit and audit.repeats and view):
+        return 0.0
+    share = min(audit.rounds * view.world_size / term.directive.slots, 1)
+    return audit.auditors if audit.is_whole else share
+
+
 def extra_s(term: Term) -> float:
     """How much longer than the others a rank may compute at this step, for its part in an audit."""
     audit, commits = term.directive.audit, term.history.recent_commits

@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from samestep.core.messages.agents import Heartbeat
+from samestep.protocol.leader.audits import extra_work
 from samestep.protocol.leader.cover import Cover
 from samestep.protocol.leader.roll_call import EndOfView
 from samestep.protocol.leader.term import Term
@@ -45,8 +46,7 @@ class CoverReview:
         if len(agents) < 2 or not cover.is_on(step) or cover.recalls(step) or self._left:
             return None
         work = cover.work(step) + _CHECKPOINT_STEPS * (term.checkpoint_schedule.step is not None)
-        if (audit := term.directive.audit) and audit.repeats:
-            work += audit.auditors
+        work += extra_work(term)
         if not (overdue_s := lateness.overdue_s(now - self._opened_at, work=work)):
             return None
         if self._poll is not None:

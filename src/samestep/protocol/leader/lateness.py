@@ -34,7 +34,9 @@ class Lateness:
         commits = self._history.recent_commits
         if self._measured_at != self._history.cursor and len(commits) > _LEAST_STEPS:
             self._measured_at = self._history.cursor
-            took = sorted(abs(b.time - a.time) for a, b in pairwise(commits))
+            plain = [(a, b) for a, b in pairwise(commits) if not (b.audited and b.audited.passed)]
+            steps = plain if len(plain) >= _LEAST_STEPS else pairwise(commits)
+            took = sorted(abs(b.time - a.time) for a, b in steps)
             self._usual_s, self._long_s = took[len(took) // 2], took[(len(took) - 1) * 9 // 10]
         return self._usual_s
 
