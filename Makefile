@@ -5,6 +5,8 @@ INSTALLED := .venv/installed
 WITH_TORCH := .venv/with-torch
 OLD ?= .venv-old-torch
 NEW ?= .venv-new-python
+# A file that holds each library to one version. Without it, pip takes the newest.
+VERSIONS ?=
 # The versions that docs/trainer.md says are tested.
 TRAINERS := 'transformers==5.27.*' 'accelerate==1.16.*' 'peft==0.22.*' 'trl==1.21.*' 'lightning==2.6.*'
 
@@ -16,7 +18,7 @@ MANY := $(PARALLEL) -n $$(( $$(nproc) + 2 ))
 # $(call install,VENV,PACKAGES). pip would compile on one core. Some packages ship files that do
 # not compile, and pip ignores those too.
 define install
-$(1)/bin/pip install -qq --no-compile $(2)
+$(1)/bin/pip install -qq --no-compile $(addprefix --constraint ,$(VERSIONS)) $(2)
 $(1)/bin/python -W ignore -m compileall -qq -j $$(nproc) $(1)/lib || true
 endef
 

@@ -378,3 +378,9 @@ It was independent of each of these.
 | The export that is read before `join` | As strict for its subject. The old program now gets a replay that it did not need, and no longer has a test. Only read |
 | Two stories for surplus pieces | Sound. Each has its planted bug and its control, and they pass. They cover two orders of events, where the search drew many |
 | `seats`, by its own set's end | Stricter: it excuses a subset of the ballots that it did. Only read |
+
+## The logger's file
+
+| Test | Why it was wrong | Now |
+| --- | --- | --- |
+| `test_the_logger_example_makes_one_offline_run_under_the_jobs_id` | It took every digit after a value's start. wandb 0.33.0 follows the value with a byte that reads as `1`, so 8 became 81 | It reads the value's stated length, and wants the same ten values |

@@ -43,3 +43,11 @@ at step 0, for at least their time-out of 1.5 s. The test takes 14 s alone, and 
 So the failure itself was not reproduced, and the last guess is the only one with evidence. The gate let a test in after any tenth of a second with idle cores. A long test's
 load takes seconds to rise, and dips at each fault, so all of them got in. Spacing them 2 s apart only put the same load off by a minute. A long test now needs idle
 cores over 1.5 s. The test is unchanged. Beside other work that fills the cores, a whole run then takes half an hour. A failure's report now says how long tasks lacked cores, disk and memory during it, and how long the host held the cores back.
+
+## One version of each library
+
+2589f077 passed the whole of CI, and failed it within the hour. wandb 0.33.0 had come out between the two runs, and one test misread its file. We first took that for chance.
+But all ten values were wrong alike, and the test failed at once with the new release.
+
+So CI now installs the versions in `.ci/versions.txt`, and a commit has one verdict. Pinning wandb alone would have left about 150 other packages free to do the same.
+The price is that CI no longer notices a release that breaks users. `make test` still takes the newest, and so does `VERSIONS= .ci/run`, which is the way to renew the list.

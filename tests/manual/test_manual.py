@@ -76,9 +76,9 @@ def test_the_logger_example_makes_one_offline_run_under_the_jobs_id(shell):
     shell.run("run", "--dir", "run", "--workers", 2, "train.py", env=env)
     (file,) = shell.folder.glob("wandb/offline-run-*/*.wandb")
     assert file.stem == "run-" + shell.run("status", "--dir", "run", "--json").json["job"]
-    # A history item has its name, and then its value as JSON in field 16.
-    seen = re.findall(rb"\x04seen\x82\x01.([0-9.]+)", file.read_bytes())
-    assert list(map(float, seen)) == list(range(8, 81, 8))
+    # A history item has its name, and then field 16: a length, and its value as JSON.
+    fields = file.read_bytes().split(b"\x04seen\x82\x01")[1:]
+    assert [float(field[1 : 1 + field[0]]) for field in fields] == list(range(8, 81, 8))
 
 
 @pytest.mark.parametrize("page", PAGES, ids=lambda page: str(page.relative_to(ROOT)))
