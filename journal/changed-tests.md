@@ -384,3 +384,9 @@ It was independent of each of these.
 | Test | Why it was wrong | Now |
 | --- | --- | --- |
 | `test_the_logger_example_makes_one_offline_run_under_the_jobs_id` | It took every digit after a value's start. wandb 0.33.0 follows the value with a byte that reads as `1`, so 8 became 81 | It reads the value's stated length, and wants the same ten values |
+
+## A survivor's rank, and launches of two jobs
+
+| Test | Change |
+| --- | --- |
+| `Passes.require_none_dropped` | A view with a survivor may now report a lost pass, of the survivor's rank alone. The expected failure at seed 8100209 of `forks` became a story, and the seed joined those that once failed |

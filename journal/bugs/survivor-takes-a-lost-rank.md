@@ -1,12 +1,16 @@
-# A survivor that takes a lost rank drops that rank's pass in silence
+# A survivor that took a lost rank dropped that rank's pass in silence
 
-**Open.** It breaks invariant 10. Seed 8100209 of `forks` found it, and fails at efea05b5 too. It was not tried on real processes.
+**Found by** seed 8100209 of `forks`, and then reproduced on real processes. It broke invariant 10.
 
-**How it shows.** A machine of one worker has rank 0, and a machine of three has ranks 1 to 3. The second crashes just before step 4 is committed, so its ranks never run that pass.
-A spare of two workers comes, and `roster._aligned` puts it first. The lone survivor is now rank 2, and waits ahead while ranks 0 and 1 replay. Nobody runs rank 2's pass of step 4, and no warning names it. The steps and the model are right.
+**How it showed.** A machine of one worker has rank 0, and a machine of three has ranks 1 to 3. The second is lost before its ranks have ended the pass of step 4.
+A spare of two workers comes, and `roster._aligned` puts it first. The lone survivor is now rank 2, and waits ahead while ranks 0 and 1 replay. Nobody ran rank 2's pass of step 4, and no warning named it. The steps and the model were right.
 
-**Cause.** A view with a survivor reports no lost pass, since its replay is to run them again. That holds for the survivor's rank only if it had that rank before.
+**Cause.** A view with a survivor reported no lost pass, since its replay is to run them again. That holds for the survivor's rank only if it had that rank before.
 
-**A likely fix**, not tried: `RollCall._view` keeps the survivor's new rank in `cut_short`, and the warning for such a view names it. The referee must then accept that report from a view that goes back.
+**Fix.** Such a view names the survivor's rank in `cut_short` if another worker had it, and the usual warning follows. The referee accepts from it that one rank and no other.
 
-**Test.** `test_a_survivor_that_takes_a_lost_rank_drops_no_pass_in_silence`, in `tests/simulation/test_seeds.py`. It is a seed, so a change to the messages can make it pass with the bug still there.
+**Not chosen.** Keeping the survivor's rank. A machine's ranks are contiguous, so a shrink or a spare of another size can make that impossible.
+
+**Cost.** The warning also comes if the rank's last holder had ended its pass.
+
+**Tests.** `test_a_survivor_that_takes_a_lost_rank_drops_no_pass_in_silence` is a story, with a survivor that keeps its rank and one that gets a new one as controls. `tests/faults/test_survivors_rank.py` has real processes. Both failed before the fix.

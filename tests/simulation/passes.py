@@ -44,6 +44,7 @@ class Passes:
             accounted = (rank, step) in self.ended or any(
                 (view.start <= step and view.world_size <= rank)
                 or (view.start > step and self._reports(view, rank, step))
+                or (view.ahead > step and view.cut_short == (view.survivor,) == (rank,))
                 or view.unproven
                 for view in self._views[since:]
             )

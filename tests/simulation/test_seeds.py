@@ -15,7 +15,7 @@ from . import scale
 from .catching import PLANTED, SEARCHED, first_to_catch, key_of
 from .job import Job
 from .runner import run_seed
-from .world import Violation, World
+from .world import World
 
 _LEDGER_FAULTS = {"coordinator reboot", "disk rollback", "outage", "partition", "pause", "follow"}
 MUST_HAPPEN = {
@@ -108,15 +108,11 @@ def test_every_promise_holds(scenario, first):
         ("job", 2428),
         ("alone", 41100095),
         ("departures", 2308),
+        ("forks", 8100209),
     ],
 )
 def test_a_seed_that_once_failed(scenario, seed):
     run_seed(scenario, seed)
-
-
-@pytest.mark.xfail(reason="survivor-takes-a-lost-rank", strict=True, raises=Violation)
-def test_a_survivor_that_takes_a_lost_rank_drops_no_pass_in_silence():
-    run_seed("forks", 8100209)
 
 
 @pytest.mark.parametrize("scenario", MUST_HAPPEN)

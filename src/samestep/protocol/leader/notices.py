@@ -112,6 +112,8 @@ def _about_entry(history: History, entry: Entry) -> Iterator[str]:
                 f"{entry.survivor} waits while the others run step "
                 f"{spell(range(entry.start, entry.ahead))} again"
             )
+            if entry.cut_short:
+                yield _about_lost_passes(history, entry)
         case View() if entry.cut_short:
             yield _about_lost_passes(history, entry)
         case View() if entry.source is not StateSource.LIVE and history.cursor > history.origin:
@@ -121,7 +123,8 @@ def _about_entry(history: History, entry: Entry) -> Iterator[str]:
 
 
 def _about_lost_passes(history: History, view: View) -> str:
-    last, balances = view.start - 1, history.start is not None and history.start.balance
+    last = (view.ahead or view.start) - 1
+    balances = history.start is not None and history.start.balance
     earlier = range(history.checks.step, last) if balances else ()
     owed = f" If it was following, that holds for step {spell(earlier)} too." if earlier else ""
     return (

@@ -221,9 +221,7 @@ class RollCall:
             job=self._history.job or first_job_id(machines, date),
             policy=roster.policy,
             planned=self._end.planned and self._members.keys() <= roster.heartbeats.keys(),
-            cut_short=self._cut_short(machines, recovery.start)
-            if recovery.source is StateSource.LIVE and recovery.start and not recovery.ahead
-            else (),
+            cut_short=self._never_run_again(machines, recovery),
             behind=behind,
         )
         return shards.placed(self._history, view, roster.heartbeats, roster.within_reach(machines))
@@ -332,6 +330,19 @@ class RollCall:
         self._term.note_program()
         self._roster.choose_policy(view.policy if view else None, self._members)
 
+    def _never_run_again(self, machines: tuple[Machine, ...], plan: Recovery) -> tuple[int, ...]:
+        """The ranks whose last pass may stay unfinished.
+
+        A replay runs it again on every rank but the survivor's, which may have been another's.
+        """
+        if plan.survivor is None:
+            goes_on = plan.source is StateSource.LIVE and plan.start
+            return self._cut_short(machines, plan.start) if goes_on else ()
+        assert self._history.view is not None
+        rank, old, new = plan.survivor, _workers(self._history.view.machines), _workers(machines)
+        was_anothers = rank < len(old) and old[rank] != new[rank]
+        return (rank,) if was_anothers or rank in self._cut_short(machines, plan.ahead) else ()
+
     def _cut_short(self, staying: tuple[Machine, ...], start: int) -> tuple[int, ...]:
         """The ranks that may not have finished the loop's pass.
 
@@ -438,3 +449,8 @@ class RollCall:
         if not shards.are_whole(self._history, live, self._roster.heartbeats):
             reason += "; a piece of the sharded state has no copy left"
         return reason
+
+
+def _workers(machines: Iterable[Machine]) -> list[tuple[int, int]]:
+    """By rank, the machine's id and the local rank."""
+    return [(each.id, local_rank) for each in machines for local_rank in range(each.workers)]
