@@ -25,6 +25,9 @@ def has(before, loop, name="x"):
         ("x = defaultdict(float)", "x[name] += dt"),
         ("x = Meter(name)", "x.update(dt); x.reset()", "x.sum"),
         ("x = Trainer()", "x.spent += dt", "x.spent"),
+        ("x = Meter(name)", "x.update(dt); print(f'{x.mean:.1f}', x.last * 2)", "x.sum"),
+        ("x = {}", "x['a'] = dt\n    for key, took in sorted(x.items()): print(key, took)"),
+        ("x = []", "x.append(dt if warm else 0)\n    if x and x[-1] > 1: log(np.std(x[-9:]))"),
     ],
 )
 def test_arithmetic_on_readings_is_a_timing(case):
@@ -51,6 +54,16 @@ def test_arithmetic_on_readings_is_a_timing(case):
         ("x = Log()", "x.update(dt); x.best = loss", "x.best"),
         ("x = Log()", "x.update(dt); x.step()", "x.count"),
         ("x = Trainer()", "x.spent += dt; x.log(dt)", "x.losses"),
+        ("x = {}; note = lambda k, v: x[k].append(v)", "x['time'].append(dt); note('a', loss)"),
+        ("x = []; add = x.append", "x.append(dt); add(loss)"),
+        ("x = []; logs = {'all': x}", "x.append(dt); logs['all'].append(loss)"),
+        ("x = []", "x.append(dt); bad and x.append(loss)"),
+        ("x = []", "x.append(loss if bad else dt)"),
+        ("x = []\ndef log(): return x", "x.append(dt); log().append(loss)"),
+        ("x = {}", "x['time'].append(dt)\n    for each in x.values(): each.append(loss)"),
+        ("x = {}", "x['time'].append(dt); x.get('rows').append(loss)"),
+        ("x = {}", "x[record] = time.time()"),
+        ("x = Log()", "x.update(dt); x.rows.append(loss)", "x.rows"),
         ("def other():\n    x = time.time()", "x += loss"),
     ],
 )

@@ -21,6 +21,8 @@ _CLOCK = re.compile(r"((process_)?time|monotonic|perf_counter)(_ns)?|default_tim
 _ARITHMETIC = {"abs", "float", "int", "max", "mean", "median", "min", "round", "sum"}
 _FILLING = {"add", "append", "update"}
 _EMPTYING = {"clear", "pop", "popleft", "reset"}
+_MEASURING = {"len", "percentile", "print", "std", "str"}
+_USING = ast.BinOp, ast.Compare, ast.Expr, ast.FormattedValue, ast.If, ast.UnaryOp, ast.While
 _UNKNOWN = ast.Name("")
 _Locate = Callable[[ast.AST], Place]
 
@@ -86,21 +88,27 @@ def _writes(scope: ast.AST) -> Iterator[tuple[ast.expr, ast.expr]]:
             case ast.Assign([ast.Tuple(targets)], ast.Tuple(values)):
                 given.update(zip(targets, values, strict=False))
             case ast.Assign(targets, value):
-                given.update(dict.fromkeys(targets, value))
+                given.update({x: value for x in targets if not _has_data_for_key(x)})
             case (
                 ast.AugAssign(value=ast.expr() as value) | ast.AnnAssign(value=ast.expr() as value)
             ):
                 given[node.target] = ast.UnaryOp(ast.UAdd(), value)
             case ast.arg(name):
-                yield ast.Name(name), _Parameter()
-            case ast.Expr(ast.Call(ast.Attribute(owner, verb), values, keywords)):
-                values = [*values, *(each.value for each in keywords)] if verb in _FILLING else []
-                pairs += ((owner, x) for x in values or [_UNKNOWN] if verb not in _EMPTYING)
+                yield ast.Name(name, ast.Store()), _Parameter()
+            case ast.Call(ast.Attribute(owner, verb), values, keywords) if verb in _FILLING:
+                values = [*values, *(each.value for each in keywords)]
+                pairs += ((owner, x) for x in values or [_UNKNOWN])
+            case ast.Expr(ast.Call(ast.Attribute(owner, verb))) if verb not in _FILLING | _EMPTYING:
+                pairs.append((owner, _UNKNOWN))
             case ast.Name() | ast.Attribute() | ast.Subscript() if type(node.ctx) is ast.Store:
                 value = given.get(node, _UNKNOWN)
                 if node in looped or not _is_new_object(value):
                     pairs.append((node, value))
         yield from (pair for pair in pairs if not _adds_nothing(*pair))
+
+
+def _has_data_for_key(target: ast.expr) -> bool:
+    return type(target) is ast.Subscript and type(target.slice) not in (ast.Constant, ast.Slice)
 
 
 def _adds_nothing(target: ast.expr, value: ast.expr) -> bool:
@@ -111,16 +119,41 @@ def _adds_nothing(target: ast.expr, value: ast.expr) -> bool:
 
 
 def _shared(scope: ast.AST) -> Iterator[ast.expr]:
-    """What gets another name, or an attribute, or goes to a function that may fill it."""
-    for node in nodes_of(scope):
-        match node:
-            case ast.Call(function, values, keywords):
-                if (name := _last_word(function)) not in _ARITHMETIC and name not in vars(builtins):
-                    yield from (*values, *(each.value for each in keywords))
-                    if type(function) is ast.Attribute and values and name not in _FILLING:
-                        yield from [function.value] * (name not in _EMPTYING)
-            case ast.Assign(_, value) | ast.Attribute(value, _, ast.Store()):
-                yield value
+    """Each mention that may lead to a write which `_writes` does not list under that name."""
+    nodes = list(nodes_of(scope))
+    parents = {child: node for node in (scope, *nodes) for child in ast.iter_child_nodes(node)}
+    filled = {_last_word(_container(x)) for x, _ in _writes(scope) if _is_filled(x)}
+
+    def is_only_read(node: ast.AST, *, is_listed: bool) -> bool:
+        match parent := parents.get(node), parents.get(parent or node):
+            case ast.Subscript(value, _, ast.Store()), _:
+                return is_listed or value is not node
+            case ast.Subscript(value) as item, _:
+                return value is not node or is_only_read(item, is_listed=is_listed)
+            case ast.Attribute(_, verb), ast.Call(function) as call if function is parent:
+                if verb in _FILLING:
+                    return is_listed
+                is_reading = verb == "get" or not (call.args or call.keywords)
+                return verb in _EMPTYING or (is_reading and is_only_read(call, is_listed=False))
+            case ast.Attribute(_, word, how), outer:  # Its value goes by the attribute's own name.
+                return type(how) is ast.Load and not {word, getattr(outer, "attr", "")} & _FILLING
+            case (ast.Call(function) as call, _) | (ast.keyword(), ast.Call(function) as call):
+                if (name := _last_word(function)) in _ARITHMETIC | _MEASURING:
+                    return True
+                return name in vars(builtins) and is_only_read(call, is_listed=False)
+            case ast.BoolOp() | ast.IfExp() as choice, _:
+                is_test = getattr(choice, "test", None) is node
+                return is_test or is_only_read(choice, is_listed=False)
+            case ast.For(target) | ast.comprehension(target), _:
+                return filled.isdisjoint(getattr(each, "id", None) for each in ast.walk(target))
+        return isinstance(parent, _USING)
+
+    mentions = (x for x in nodes if isinstance(x, ast.Name | ast.Attribute))
+    return (x for x in mentions if type(x.ctx) is ast.Load and not is_only_read(x, is_listed=True))
+
+
+def _is_filled(target: ast.expr) -> bool:
+    return type(target) is ast.Subscript or type(getattr(target, "ctx", None)) is ast.Load
 
 
 def _is_timed(node: ast.expr, locate: _Locate, timed: set[Place]) -> bool:
@@ -132,8 +165,12 @@ def _is_timed(node: ast.expr, locate: _Locate, timed: set[Place]) -> bool:
             ast.Call(ast.Attribute(one, "total_seconds")) | ast.UnaryOp(_, one) | ast.Subscript(one)
         ):
             inner = [one]
-        case ast.BinOp(one, _, other) | ast.IfExp(_, one, other):
+        case ast.BinOp(one, _, other):
             inner = [one, other]
+        case ast.IfExp(_, one, other):
+            inner = [each for each in (one, other) if type(each) is not ast.Constant]
+            if not all(_is_timed(each, locate, timed) for each in inner):
+                return False
         case ast.Call(function, []):
             return bool(_CLOCK.fullmatch(_last_word(function)))
         case ast.Call(function, values) if _last_word(function) in _ARITHMETIC:
