@@ -10,5 +10,7 @@ Ranks that were added then got no `groups`, since the others differed, and ended
 
 **Test.** "the order of a group's keys" in `tests/state/test_restored_data.py`, seen to fail.
 
-**What is left.** In a real stop and resume, groups from before `join` kept their order, and the digest was the unbroken run's.
-A group that a pass had added as `{"lr": ..., "params": ...}` came back with `params` first. That has no test.
+**A group that a pass adds.** In a real stop and resume, groups from before `join` kept their order, and the digest was the unbroken run's.
+A group that a pass had added as `{"lr": ..., "params": ...}` came back with `params` first. So a restored rank differed from the others in a way that no digest shows.
+A snapshot now records the places, for an optimizer with such a group alone. Ranks do not compare that record, since a `load_state_dict` on one rank moves the key, and is harmless.
+The test is `tests/state/test_added_groups.py`, seen to fail.

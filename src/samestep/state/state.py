@@ -294,9 +294,11 @@ class State:
             forms=self.forms.at(record.get("forms", {})),
         )
         del flat  # A bytearray cannot be refilled while it has a view.
+        listed = record.get("params_at", {})
+        places = {x.get(): listed[x.name] for x in parts(self.values) if x.name in listed}
         with ExitStack() as stack:
-            for optimizer in optimizers:
-                stack.enter_context(optimizer_kept(optimizer, groups.get(optimizer)))
+            for each in optimizers:
+                stack.enter_context(optimizer_kept(each, groups.get(each), places.get(each)))
             for module in filter(is_module, objects):
                 stack.enter_context(modules.own_keys_accepted(module))
             restorer.build(tree, self.values)
@@ -333,6 +335,7 @@ class State:
             "objects": self._objects.describe(),
             "layout": self._layout.describe(found, flat.code),
             "modes": self.modes.saved(),
+            "params_at": self._layout.places_of_params(found),
             "attributes": self._attributes.describe(flat),
             "forms": self.forms.describe(flat),
         }
@@ -412,6 +415,7 @@ def _take_modes(record: Record) -> Record:
     objects = {key: record["objects"].pop(key) for key in OF_THE_RANK if key in record["objects"]}
     memory = {key: record["memory"].pop(key) for key in SHARING if key in record["memory"]}
     taken = {"modes": record.pop("modes"), "added": added, "objects": objects, "memory": memory}
+    taken["params_at"] = record.pop("params_at")  # One rank's `load_state_dict` moves that key.
     return {key: each for key, each in taken.items() if each}
 
 

@@ -49,12 +49,15 @@ def _filled(state: dict[Any, Any]) -> dict[Any, Any]:
 
 
 @contextmanager
-def optimizer_kept(optimizer: Any, parameters: list[list[Any]] | None) -> Iterator[None]:
+def optimizer_kept(
+    optimizer: Any, parameters: list[list[Any]] | None, places: list[int] | None
+) -> Iterator[None]:
     """Inside this block, `load_state_dict` keeps the optimizer's own lists and dicts.
 
     torch would replace them, and a wrapper or variable that refers to them would go stale. If
     `parameters` is given, the optimizer first gets one group for each list in it. What is
-    no tensor in a parameter's entry comes back as it was saved.
+    no tensor in a parameter's entry comes back as it was saved. `places` says where `params`
+    stands among each group's keys. Without it, that key stays where it is.
     """
     groups, state = optimizer.param_groups, optimizer.state
     own_groups: list[Any] = []
@@ -78,7 +81,8 @@ def optimizer_kept(optimizer: Any, parameters: list[list[Any]] | None) -> Iterat
     def after(*_: object) -> None:
         for parameter in entries.keys() & optimizer.state.keys():
             optimizer.state[parameter] = _mended(optimizer.state[parameter], entries[parameter])
-        ordered = map(_in_order, own_groups, optimizer.param_groups)
+        at = places or [list(group).index("params") for group in own_groups]
+        ordered = map(_in_order, at, optimizer.param_groups)
         pairs = [*zip(own_groups, ordered, strict=True), (state, optimizer.state)]
         for own, loaded in pairs:
             if own is not loaded:
@@ -93,10 +97,10 @@ def optimizer_kept(optimizer: Any, parameters: list[list[Any]] | None) -> Iterat
         yield
 
 
-def _in_order(own: dict[str, Any], loaded: dict[str, Any]) -> dict[str, Any]:
+def _in_order(place: int, loaded: dict[str, Any]) -> dict[str, Any]:
     """A `state_dict` lists a group's parameters last, wherever the program has put them."""
     keys = [key for key in loaded if key != "params"]
-    keys.insert(list(own).index("params"), "params")
+    keys.insert(place, "params")
     return {key: loaded[key] for key in keys}
 
 

@@ -61,6 +61,19 @@ class Structure:
                 layout["settings"] = layout.get("settings", {}) | plain
         return {kind: found for kind, found in changed.items() if found}
 
+    def places_of_params(self, parts: list[Content]) -> dict[str, list[int]]:
+        """By optimizer, where `params` stands among each group's keys.
+
+        It lists those with an added group that a restore would otherwise begin with that key.
+        """
+        values = {part.name: part.get() for part in parts}
+        found = {}
+        for name, first in self._began["optimizers"].items():
+            groups = values[name].param_groups if is_optimizer(values.get(name)) else ()
+            if any((places := [list(group).index("params") for group in groups])[len(first) :]):
+                found[name] = places
+        return found
+
     def rebuild(self, record: Record, parts: list[Content]) -> dict[Any, list[list[Any]]]:
         """Rebuilds the modules. Returns the parameters of each group, by optimizer."""
         found: dict[str, Any] = {name: first() for name, first in self._first.items()}
