@@ -4,6 +4,7 @@ import resource
 import subprocess
 import sys
 import threading
+from contextlib import suppress
 
 import numpy as np
 import pyarrow as pa
@@ -112,11 +113,11 @@ def test_a_program_that_wants_only_ids_touches_no_file(corpus, indexed, feed_of)
     write_lines(corpus, [100])
     feed, _ = feed_of(indexed())
     (corpus / "00000.txt").unlink()
-    threads = threading.active_count()
+    threads = set(threading.enumerate())  # An earlier test's may end meanwhile.
     for step in range(30):
         feed.expect(step, range(2), 2)
         assert len(feed.ids(step, 1, 2)) == 5
-    assert threading.active_count() == threads
+    assert set(threading.enumerate()) <= threads
 
 
 def edit_keeping_size_and_time(path):
@@ -159,19 +160,27 @@ def test_a_damaged_table_is_named(corpus, indexed, feed_of, damage):
         read_alone(feed_of(manifest)[0], 0)
 
 
+def open_files():
+    found = set()
+    for name in os.listdir("/proc/self/fd"):
+        with suppress(FileNotFoundError):  # Such as the listing's own.
+            found.add((int(name), os.readlink(f"/proc/self/fd/{name}")))
+    return found
+
+
 def test_open_files_are_bounded_and_given_back(corpus, indexed, feed_of, monkeypatch):
     monkeypatch.setattr(reader, "MAX_DESCRIPTORS", 20)
     monkeypatch.setattr(reader, "MAX_TABLE_BYTES", 0)
     write_lines(corpus, [1 + n % 7 for n in range(400)])
     feed, order = feed_of(indexed(), 200)
-    before = set(os.listdir("/proc/self/fd"))
+    before = open_files()  # An earlier test's may be closed meanwhile.
     assert len(feed.reader.read(np.arange(order.records))) == order.records
-    opened = set(map(int, set(os.listdir("/proc/self/fd")) - before))
+    opened = {number for number, _ in open_files() - before}
     assert len(opened) == 20 - 20 // reader.ASIDE_SHARE
     if resource.getrlimit(resource.RLIMIT_NOFILE)[0] > 2048:
         assert min(opened) >= 1024
     feed.close()
-    assert set(os.listdir("/proc/self/fd")) == before
+    assert open_files() <= before
 
 
 @pytest.mark.parametrize("world_size", [1, 5, 16])

@@ -163,8 +163,9 @@ def test_many_jobs_start_at_once(shell):
 @pytest.mark.slow
 @pytest.mark.parametrize("delay_steps", range(6))
 def test_an_agent_killed_during_a_stop_does_not_resume_the_job(shell, delay_steps):
-    run = shell.start(*SMALL, "--until", 20, *shell.endless)
+    run = shell.start(*SMALL, "--until", 20, *shell.endless, "--gate", "open")
     status = shell.status_when(lambda now: now.agents)
+    (shell.folder / "open").touch()
     shell.until(lambda: shell.committed_steps() >= 15 + delay_steps)
     with suppress(ProcessLookupError):
         os.kill(status.agents[0].pid, signal.SIGKILL)

@@ -191,9 +191,8 @@ class Referee:
         for agent in self._job.agents():
             if agent.machine in set(self.history.view.machines) - set(view.machines):
                 workers = agent.member.context.local_workers.all
-                lost = any(x.in_pass and x.rank not in view.cut_short for x in workers)
-                runs_again = view.start < agent.member.context.step
-                require(not lost or runs_again, f"a swap ended a pass on {agent.address}")
+                cut = {x.rank for x in workers if x.in_pass and x.step <= view.start}
+                require(cut <= {*view.cut_short}, f"a swap ended a pass on {agent.address}")
 
     def _halted(self, halt):
         if halt.code is Exit.FAILED:

@@ -11,6 +11,7 @@ import pytest
 
 import samestep
 from tests.interface.small_jobs import result, run, status, write
+from tests.launcher.hosts import network_of_this_process
 
 pytestmark = pytest.mark.slow
 RUN = "run", "--dir", "run", "--coordinators", 1, "--workers", 2, "train.py"
@@ -97,11 +98,11 @@ def test_a_file_that_the_program_keeps_writing_stops_nothing(shell):
 
 
 def launch(shell, hosts, *options, cwd=lambda host: "."):
-    port = shell.address().rpartition(":")[2]
-    common = "--hosts", ",".join(f"127.0.0.{each}" for each in hosts), "--port", port, *options
+    network = network_of_this_process()
+    common = "--hosts", ",".join(f"{network}.{each}" for each in hosts), *options
     return {
         host: shell.start(
-            *("launch", *common, "--host", f"127.0.0.{host}", "--dir", shell.folder / f"h{host}"),
+            *("launch", *common, "--host", f"{network}.{host}", "--dir", shell.folder / f"h{host}"),
             "train.py",
             env={"SAMESTEP_SECRET": shell.secret},
             cwd=shell.folder / cwd(host),
