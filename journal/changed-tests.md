@@ -390,3 +390,26 @@ It was independent of each of these.
 | Test | Change |
 | --- | --- |
 | `Passes.require_none_dropped` | A view with a survivor may now report a lost pass, of the survivor's rank alone. The expected failure at seed 8100209 of `forks` became a story, and the seed joined those that once failed |
+
+## A search for tests that fail by chance
+
+The tests were searched for patterns that a random text can match, unseeded draws, asserts on time, sleeps and ports. None of these four was seen to fail. Each was found by reading.
+
+| Test | What chance could do | Change |
+| --- | --- | --- |
+| `test_a_program_that_wants_only_ids_touches_no_file` | An earlier test's thread ends, and changes the count | No thread may be new |
+| `test_open_files_are_bounded_and_given_back` | The collector closes an earlier test's file | No descriptor may be new, by its number and its file |
+| Four in `test_as_launched.py` that launch hosts | Their three coordinators took ports that were not reserved, on addresses where other tests' agents listen | They have addresses of their own |
+| `test_an_agent_killed_during_a_stop_does_not_resume_the_job` | The job stops before the test has read the agent's pid | Step 10 waits for that. The kills come at the same steps |
+
+Then 312 tests of twelve files with sleeps, and of `tests/open`, ran twelve at a time on three cores, and none failed. In 24 cases each short sleep was cut to 2 ms, as if all else had stalled.
+Only `test_an_added_machine_has_the_data_that_its_step_function_reads` failed. It has 27 s to spare, and was left. `test_a_stop_that_meets_a_late_rank_saves_the_step_before_too` passed, so after a stall it may pass with no late rank.
+
+## A reading of the swap's excuse, and of four changes with no row
+
+| Change | Verdict |
+| --- | --- |
+| The referee's swap, for `departures` | **Looser than its row said.** It went by the agent's step, so it would excuse a follower's earlier pass that no view runs again. It now goes by each worker's own. Seeds 1000 to 1149 pass, and 40 of `followers` |
+| The logger's values in `test_manual.py` are read by their length | As strict: the same ten numbers in their order. Only read |
+| The outside check lets a pool with keepers replay | Sound. Only the new `--keepers` runs are excused, and they must end with the right data. Only read |
+| `running` begins empty in `test_data_path.py`, and seven renewed seeds | No assertion changed. Only read |
