@@ -8,6 +8,7 @@ from samestep.core.carried import MOST_NAMED
 from samestep.core.entries import Record
 
 REST = "the rest of its data"
+FORESEEN = "(foreseen) "  # Before the name of data that a rank may come to change by itself.
 _MOST_VALUES = 4
 
 
@@ -40,9 +41,13 @@ class Keepers(Record, frozen=True):
 
 def merged(ours: dict[str, Keepers], theirs: dict[str, Keepers]) -> dict[str, Keepers]:
     """Only a few are named, but no rank is left out."""
-    named = sorted({*ours, *theirs} - {REST})[:MOST_NAMED]
+    rests = {x: FORESEEN * x.startswith(FORESEEN) + REST for x in sorted({*ours, *theirs})}
+    named = {
+        rest: [name for name in rests if name != rest == rests[name]][:MOST_NAMED]
+        for rest in set(rests.values())
+    }
     found: dict[str, Keepers] = {}
     for name, each in (*ours.items(), *theirs.items()):
-        key = name if name in named else REST
+        key = name if name in named[rests[name]] else rests[name]
         found[key] = found.get(key, each) | each
     return dict(sorted(found.items()))

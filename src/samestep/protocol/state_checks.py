@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from samestep.core.carried import HARMLESS, READ
 from samestep.core.entries import StateCheck, View
-from samestep.core.keepers import Keepers
+from samestep.core.keepers import FORESEEN, Keepers
 
 _MOST_SAVED = 32
 
@@ -31,6 +31,7 @@ class StateChecks:
         self.saved: list[str] = []
         self.untouched = 0  # and this is the last step at which a search found none of that.
         self.keepers: dict[str, Keepers] = {}  # As of the last check.
+        self.foreseen: dict[str, range] = {}  # The ranks that may be keepers before the next.
         self.unsaved: list[str] = []  # They lack the rest, as they lacked all up to version 0.4.
         self.bare = 0  # The last step at which a search had yet to find any of that,
         self.clear_from: int | None = None  # and the step from which none has found any more.
@@ -80,6 +81,11 @@ class StateChecks:
             self.provable = last_run
         if step >= self.step:
             self.step, self.last, self.keepers = step, state, self._keepers_in(state)
+            marked = {x: self.keepers.pop(x) for x in state.keepers if x.startswith(FORESEEN)}
+            self.foreseen = {
+                name.removeprefix(FORESEEN): range(x.first, x.last + 1)
+                for name, x in marked.items()
+            }
 
     def _keepers_in(self, state: StateCheck) -> dict[str, Keepers]:
         found = {}

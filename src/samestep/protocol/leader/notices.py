@@ -21,6 +21,7 @@ class Notices:
         self._history = history
         self._nans, self._unsaved = len(history.checks.nans), set(history.checks.unsaved)
         self._saved, self._kept = set(history.checks.saved), set(history.checks.keepers)
+        self._foreseen = set(history.checks.foreseen)
 
     def about(self, entry: Entry) -> Iterator[str]:
         """Call with each entry, once the history has applied it."""
@@ -34,6 +35,9 @@ class Notices:
         if kept:
             yield from _about_keepers(history, kept)
         self._kept.update(kept)
+        if foreseen := sorted(history.checks.foreseen.keys() - self._foreseen - self._kept):
+            yield from _about_foreseen(history, foreseen)
+        self._foreseen.update(foreseen)
         if fresh := [name for name in history.checks.unsaved if name not in self._unsaved]:
             yield _about_unsaved(history, fresh)
         self._nans = len(history.checks.nans)
@@ -64,6 +68,16 @@ def _about_keepers(history: History, kept: dict[str, Keepers]) -> Iterator[str]:
         f"such a worker is lost{shrinking}. To avoid that, keep the data in `state` or in "
         "`step.metrics`, or accept its loss with --recover lossy"
     )
+
+
+def _about_foreseen(history: History, names: list[str]) -> Iterator[str]:
+    policy = history.view and history.view.policy
+    if not policy or policy.recover is Recover.LATEST:
+        ranks = sorted({rank for name in names for rank in history.checks.foreseen[name]})
+        yield (
+            f"rank {spell(ranks)} may change {listed(names)} outside `state`, unseen by the "
+            "others, so the loss of such a worker costs a replay from a checkpoint"
+        )
 
 
 def _about_unsaved(history: History, names: list[str]) -> str:

@@ -11,6 +11,7 @@ import sys
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from functools import cached_property
+from types import CodeType
 from typing import Any
 
 import msgspec
@@ -22,6 +23,7 @@ from samestep.core.keepers import REST
 from samestep.state.outside.census import Census, Known, Path
 from samestep.state.outside.changes import Change, Reads, Search
 from samestep.state.outside.encoding import Encoder
+from samestep.state.outside.foresight.writes import Foresight, Wait
 from samestep.state.outside.frames import names_read
 from samestep.state.outside.interpreter import CannotSave
 from samestep.state.outside.kinds import is_a
@@ -64,6 +66,7 @@ class Carried:
         self.names: tuple[str, ...] = ()  # What a checkpoint would hold,
         self.unsaved: tuple[str, ...] = ()  # and what it would lack.
         self.kept: dict[str, int | None] = {}  # What this rank keeps. See `Keepers.holders`.
+        self.judged: set[str] = set()  # The last words of all that the last search has named.
         self.lost: dict[str, int] = {}  # What the restore lacked, each up to a step.
         self._values, self._census, self._modules = values, Census(), frozenset(sys.modules)
         self._since, self._chances, self._has_warned = step, 1, False
@@ -78,9 +81,10 @@ class Carried:
         self._relative = relative_counts()
         self._held = find_held(stack_of(find_roots(self._relative, {})[0]))
         roots, covered = find_roots(self._relative, self._held)
-        frames = (x.value for x in roots.values() if type(x.kind) is running.Frame)
-        self._waits = [(each.f_code, each.f_lasti) for each in frames]
+        frames = {key: x.value for key, x in roots.items() if type(x.kind) is running.Frame}
+        self._waits = [(each.f_code, each.f_lasti) for each in frames.values()]
         self._census.roots = known = {key: Known((key,), root.kind) for key, root in roots.items()}
+        self._lines = [Wait(x.f_code, x.f_lineno, known[key]) for key, x in frames.items()]
         reached = self._census.take([(roots[x].value, known[x]) for x in roots], sampler, covered)
         self._links = Links(self._census, reached, [*firsts, *sampler.saved.by_name.values()])
         self._links.apply(links, roots, sampler.saved)
@@ -128,6 +132,11 @@ class Carried:
         self._search(whole=False, in_full=self._reads())
         return READ in self.names
 
+    def foreseen(self, rank: int, size: int, bodies: Sequence[CodeType]) -> set[str]:
+        """The data that this rank may come to keep, with no other rank to tell of it."""
+        names = Foresight(self._census, self._lines, bodies).names(rank, size, self._wanted)
+        return {name for name in names if not self._timings.has_number(name)}
+
     def save(self) -> bytes:
         """Compares all of the program's data, and returns what has changed."""
         search, roots = self._search(whole=True)
@@ -165,6 +174,7 @@ class Carried:
         marks = {READ} if read else set()
         self.kept = self._kept(search, sampler, unsaved, read)
         self.names = tuple(sorted(_names(search.changes) - unsaved | marks)[:MOST_NAMED])
+        self.judged = {x.rpartition(".")[2] for x in (*self.kept, *unsaved, *search.left)}
         return search, set(roots)
 
     def _kept(

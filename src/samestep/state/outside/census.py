@@ -116,6 +116,9 @@ class Census:
         self.roots: dict[str, Known] = {}
         self._by_id: dict[int, Known] = {}
 
+    def all(self) -> list[Known]:
+        return list(self._by_id.values())
+
     def find(self, value: Any, saved: Saved) -> Known | None:
         known = self._by_id.get(id(value))
         if known is None or (known.itself and known.itself() is not value):

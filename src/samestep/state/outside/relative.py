@@ -6,13 +6,15 @@ The first step is followed through plain assignments and arguments, by name.
 
 import ast
 import linecache
+import sys
 from collections.abc import Iterator
 from functools import cache
 from types import CodeType
 
 from samestep.state.outside.frames import Span, running_frames
+from samestep.state.outside.kinds import attributes_of
 from samestep.state.outside.roots import Relative
-from samestep.system.own_code import is_own
+from samestep.system.own_code import is_own, is_own_file
 
 _FUNCTIONS = ast.FunctionDef, ast.AsyncFunctionDef
 Place = tuple[ast.AST | None, str]  # A variable with its scope, or an attribute or key with none.
@@ -117,6 +119,14 @@ def nodes_of(scope: ast.AST) -> Iterator[ast.AST]:
         if not isinstance(node, _FUNCTIONS):
             yield node
             yield from nodes_of(node)
+
+
+def own_sources() -> dict[str, str]:
+    """The text of each module of the program that has been imported, by its file."""
+    modules = map(attributes_of, list(sys.modules.values()))
+    files = {x: each for each in modules if type(x := each.get("__file__")) is str}
+    own = (x for x in files if x.endswith(".py") and is_own_file(x))
+    return {x: "".join(linecache.getlines(x, files[x])) for x in own}
 
 
 def _source(code: CodeType) -> str:

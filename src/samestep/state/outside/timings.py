@@ -6,16 +6,12 @@ counts only if all that the source puts there is arithmetic on readings. See jou
 
 import ast
 import builtins
-import linecache
 import re
-import sys
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 
-from samestep.state.outside.kinds import attributes_of
-from samestep.state.outside.relative import Place, nodes_of, place_of, scopes_in
-from samestep.system.own_code import is_own_file
+from samestep.state.outside.relative import Place, nodes_of, own_sources, place_of, scopes_in
 
 _CLOCK = re.compile(r"((process_)?time|monotonic|perf_counter)(_ns)?|default_timer|now")
 _ARITHMETIC = {"abs", "float", "int", "max", "mean", "median", "min", "round", "sum"}
@@ -55,10 +51,7 @@ class Timings:
 
     @classmethod
     def of_program(cls) -> "Timings":
-        modules = map(attributes_of, list(sys.modules.values()))
-        files = {x: each for each in modules if type(x := each.get("__file__")) is str}
-        own = (x for x in files if x.endswith(".py") and is_own_file(x))
-        return cls("".join(linecache.getlines(x, files[x])) for x in own)
+        return cls(own_sources().values())
 
     def has_number(self, name: str) -> bool:
         """Of a name whose last variable or attribute holds a number."""

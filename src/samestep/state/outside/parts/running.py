@@ -60,6 +60,11 @@ class Frame(Kind):
         self.has_left = False  # Whether the program has left its loop, as by a `break`.
         self._waited: tuple[frozenset[str], list[OpenLoop]] = frozenset(), []
 
+    @property
+    def temporaries(self) -> frozenset[str]:
+        """The variables that carried nothing when it last waited for a step."""
+        return self._waited[0]
+
     def read(self, value: Any, saved: Saved) -> Parts:
         found = variables(value)
         flags = frozenset(name for name, item in found.items() if type(item) is bool)
