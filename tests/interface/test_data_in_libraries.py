@@ -49,11 +49,43 @@ def test_so_it_does_if_its_rank_alone_changed_that_item(shell):
     assert result(run(shell, workers=4)) == 105
 
 
-@pytest.mark.xfail(strict=True, reason="unseen-data-lost-at-resume")
 def test_a_c_librarys_own_memory_survives_a_resume(shell):
     before = "import ctypes; c = ctypes.CDLL(None); c.srand(7); first = c.rand(); seeded = False"
     loop = """
         if not seeded: c.srand(7); seeded = True
+        if n == 9 and c.rand() == first: state["w"] += 100
+    """
+    write(shell, before=before, loop=loop)
+    run(shell, "--until", 6, workers=1, code=75)
+    assert result(run(shell, workers=1)) == 112
+
+
+def test_a_fork_is_refused_the_flag_of_a_lost_call(shell):
+    before = "import ctypes; c = ctypes.CDLL(None); seeded = False"
+    write(shell, before=before, loop="if not seeded: c.srand(7); seeded = True")
+    run(shell, workers=1)
+    shell.run("fork", "run", "--at", 6, "--dir", "fork")
+    told = run(shell, workers=1, folder="fork", code=2).err
+    assert "the effect of `c.srand()` behind `seeded`" in told
+    assert "Make such a call in each pass" in told
+
+
+def test_a_new_worker_has_the_effect_of_a_call_behind_a_flag(shell):
+    before = "import ctypes; c = ctypes.CDLL(None); c.srand(7); first = c.rand(); seeded = False"
+    loop = """
+        if not seeded and n == 2: c.srand(7); seeded = True
+        if (n, job.rank) == (6, 1): die_once()
+        if n == 9 and c.rand() == first: state["w"] += 100
+    """
+    write(shell, before=before, loop=loop)
+    assert result(run(shell, workers=4)) == 112
+
+
+@pytest.mark.xfail(strict=True, reason="a limit: docs/determinism.md#data-that-is-not-seen")
+def test_a_c_librarys_own_memory_survives_a_resume_with_no_flag(shell):
+    before = "import ctypes; c = ctypes.CDLL(None); c.srand(7); first = c.rand()"
+    loop = """
+        if n == 0: c.srand(7)
         if n == 9 and c.rand() == first: state["w"] += 100
     """
     write(shell, before=before, loop=loop)

@@ -13,7 +13,7 @@ a size that would lose a keeper's data. See journal/keepers.md.
 from collections.abc import Collection, Iterable, Sequence
 from itertools import takewhile
 
-from samestep.core.carried import MADE, READ, listed
+from samestep.core.carried import MADE, READ, listed, remedy_for_effects
 from samestep.core.entries import Machine, Policy, Recover, StateSource
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Findings, Heartbeat, Trust
@@ -200,7 +200,8 @@ def check_fork(history: History, policy: Policy) -> None:
 
 
 def refusal(history: History, reason: str, lost: Sequence[str] = ()) -> MustHalt:
-    names = listed(lost or _needed(history))
+    lacking = lost or _needed(history)
+    names, remedy = listed(lacking), remedy_for_effects(lacking)
     risk, user = "the job could end in another model", "training"
     if history.finished:
         risk = "the code after the loop could write over the results of this finished job"
@@ -211,5 +212,5 @@ def refusal(history: History, reason: str, lost: Sequence[str] = ()) -> MustHalt
         f"from pass to pass outside `state` ({reason}). Without it {risk}. "
         "Resume with --recover origin to rebuild it, which replays "
         f"{history.cursor - history.origin:,} steps that took {history.run_s:,.0f} s. If {user} "
-        "does not depend on it, resume with --recover lossy",
+        f"does not depend on it, resume with --recover lossy{remedy}",
     )

@@ -22,6 +22,7 @@ from samestep.core.entries import digest_of
 from samestep.core.keepers import REST
 from samestep.state.outside.census import Census, Known, Path
 from samestep.state.outside.changes import Change, Reads, Search
+from samestep.state.outside.effects.lost import LostEffects
 from samestep.state.outside.encoding import Encoder
 from samestep.state.outside.foresight.writes import Foresight, Wait
 from samestep.state.outside.frames import names_read
@@ -80,6 +81,7 @@ class Carried:
         sampler = Sampler(Saved(values))
         self._relative = relative_counts()
         self._held = find_held(stack_of(find_roots(self._relative, {})[0]))
+        self._effects = LostEffects(self._held)
         roots, covered = find_roots(self._relative, self._held)
         frames = {key: x.value for key, x in roots.items() if type(x.kind) is running.Frame}
         self._waits = [(each.f_code, each.f_lasti) for each in frames.values()]
@@ -116,7 +118,7 @@ class Carried:
 
     def leave_loop(self) -> None:
         """The last checkpoint is then taken while the program runs other code."""
-        self._is_touched = False
+        self._is_touched, self._effects.has_left = False, True
         for known in self._census.roots.values():
             if isinstance(known.kind, running.Frame):
                 known.kind.has_left = True
@@ -164,6 +166,8 @@ class Carried:
         sampler = Sampler(saved)
         search = Search(self._census, sampler, self._modules, whole=whole)
         search.run(roots, covered, in_full)
+        self._effects.look(search, stack_of(roots))
+        search.unsaved |= self._effects.names
         links = {each.label: each for each in self._links.find(roots, saved)}
         search.changes = [*links.values(), *(x for x in search.changes if x.label not in links)]
         if whole:

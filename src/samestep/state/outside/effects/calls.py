@@ -1,0 +1,245 @@
+"""What a piece of the program's source may call. Finding out runs none of the program's code.
+
+A name stands for what it holds now. If it holds nothing, for all that the source gives it.
+"""
+
+import ast
+import builtins
+import io
+from collections import defaultdict, deque
+from collections.abc import Collection, Iterable, Iterator, Mapping
+from functools import cached_property, partial
+from inspect import getattr_static
+from logging import Logger
+from pathlib import Path
+from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from samestep.state.outside.effects.libraries import is_harmless, may_be_assigned, only_computes
+from samestep.state.outside.effects.loop import Loop
+from samestep.state.outside.effects.source import FUNCTIONS, Source, last_word
+from samestep.state.outside.kinds import attributes_of, is_a, is_own_code, is_scratch
+from samestep.state.outside.parts import kind_of
+from samestep.state.outside.parts.base import BASES, Items
+from samestep.state.outside.parts.objects import Instance
+from samestep.state.outside.plain import NOT_PLAIN, plain_node
+from samestep.state.tensors import imported_torch
+
+_UNNAMED = "__init__", "__call__", "__enter__", "__exit__", "forward"
+_OF_DATA = str, list, dict, set, deque, np.ndarray, io.TextIOWrapper, Path, Logger
+_TAKE_A_FUNCTION = "map", "partial", "submit", "apply", "Thread"
+
+
+class Library(NamedTuple):
+    name: str
+
+
+class Own(NamedTuple):
+    """A value that the search looks into."""
+
+    value: Any
+
+
+Meaning = Library | Own | ast.AST  # The last is a function of the program's.
+_DATA = Own(None)
+
+
+class Calls:
+    """`variables` has those of each module and running function. `held` are ids, of `held.py`."""
+
+    def __init__(
+        self,
+        source: Source,
+        loop: Loop,
+        variables: Mapping[ast.AST, Mapping[str, Any]],
+        held: Collection[int],
+    ) -> None:
+        self._source, self._loop, self._variables, self._held = source, loop, variables, held
+        self._meanings: dict[ast.AST, list[Meaning]] = {}
+
+    def first_unseen(self, code: Iterable[ast.AST]) -> str:
+        """What in this code may leave something unseen. It is the same in each process."""
+        seen, found = set(code), set[str]()
+        todo = list(seen)
+        for node in (x for each in todo for x in self._loop.walk(each)):
+            # `process.py` follows the assignments of the running code.
+            if self._sets_a_library(node) and self._loop.running.isdisjoint(
+                self._source.around(node)
+            ):
+                found.add(f"{ast.unparse(node)} =")
+            for called, meaning in self._called_by(node):
+                is_used = type(self._source.parents[node]) is not ast.Expr
+                if isinstance(meaning, ast.AST):
+                    todo += {meaning} - seen
+                    seen.add(meaning)
+                elif not _is_seen(meaning, called, is_used=is_used):
+                    found.add(f"{ast.unparse(called)}()")
+        return min(found, default="")
+
+    def value_of(self, node: ast.AST) -> Any:
+        """What a variable holds now, or None."""
+        name, (owner, _) = last_word(node), self._source.place_of(node)
+        scopes = [owner] if owner else self._source.around(node)
+        tables = (self._variables.get(each, {}) for each in scopes)
+        return next((each[name] for each in tables if name in each), None)
+
+    def _sets_a_library(self, node: ast.AST) -> bool:
+        match node:
+            case ast.Attribute(owner, _, ast.Store()) | ast.Subscript(owner, _, ast.Store()):
+                names = (x.name for x in self._of(owner) if type(x) is Library)
+                return any("()" not in x and not may_be_assigned(x) for x in names)
+        return False
+
+    def _called_by(self, node: ast.AST) -> Iterator[tuple[ast.expr, Meaning | None]]:
+        if type(node) is not ast.Call:
+            return
+        yield from ((node.func, each) for each in self._of(node.func) or (None,))
+        for value in (x.value for x in self._of(node.func) if type(x) is Own):
+            methods = (x for name in _UNNAMED for x in self._attribute(Own(value), name))
+            is_class = is_a(value, type)
+            yield from (
+                (node.func, x) for x in methods if is_class or getattr(x, "name", "") != "__init__"
+            )
+        if last_word(node.func) in (*_TAKE_A_FUNCTION, "setattr"):
+            for given in (*node.args[:1], *(x.value for x in node.keywords if x.arg == "target")):
+                yield from ((given, each) for each in self._of(given))
+
+    def _of(self, node: ast.AST) -> list[Meaning]:
+        if node not in self._meanings:
+            self._meanings[node] = []  # A name may be given what is computed from it.
+            found = {id(x.value) if type(x) is Own else x: x for x in self._find(node)}
+            self._meanings[node] = list(found.values())
+        return self._meanings[node]
+
+    def _of_all(self, nodes: Iterable[ast.AST]) -> list[Meaning]:
+        return [each for node in nodes for each in self._of(node)]
+
+    def _given(self, word: str) -> list[Meaning]:
+        return self._of_all(self._source.given.get((None, word), ()))
+
+    def _find(self, node: ast.AST) -> list[Meaning]:
+        match node:
+            case ast.Name(name):
+                given = self._source.given.get(self._source.place_of(node), ())
+                if (value := self.value_of(node)) is not None:
+                    return self._of_value(value)
+                if name == "self":
+                    return self._instances(node)
+                if not given and name in vars(builtins):
+                    return [Library(name) if name in ("eval", "exec", "__import__") else _DATA]
+                return self._of_all(given)
+            case ast.Attribute(owner, name):
+                found = [x for each in self._of(owner) for x in self._attribute(each, name)]
+                return found or self._given(name)
+            case ast.Call(ast.Name("getattr"), [owner, key, *_]):
+                name = str(key.value) if type(key) is ast.Constant else "set"
+                return [x for each in self._of(owner) for x in self._attribute(each, name)]
+            case ast.Call(function, values):
+                found = [x for each in self._of(function) for x in self._result(each)]
+                if any(each is _DATA for each in self._of(function)):  # As `next` or `pop` is.
+                    sources = [function.value] if type(function) is ast.Attribute else values
+                    found += (x for each in sources for x in self._items(each))
+                return found
+            case ast.Subscript(owner) | ast.Starred(owner):
+                return self._items(owner)
+            case ast.alias(name, other):
+                module = getattr(self._source.parents[node], "module", None)
+                whole = f"{module}.{name}" if module else name if other else name.partition(".")[0]
+                own = self._source.given.get((None, name), ())
+                return [x for x in own if isinstance(x, FUNCTIONS)] or [Library(whole)]
+            case ast.Lambda() | ast.FunctionDef() | ast.AsyncFunctionDef():
+                return [node]
+            case ast.Tuple(items) | ast.List(items) | ast.Dict(_, items) | ast.BoolOp(_, items):
+                return self._of_all(items)
+            case ast.IfExp(_, one, other):
+                return self._of_all([one, other])
+            case ast.Constant(None):
+                return []
+        return [_DATA]
+
+    def _instances(self, node: ast.AST) -> list[Meaning]:
+        """Those of the class around it that a variable holds, or an attribute of one."""
+        names = {each.name for each in self._source.around(node) if type(each) is ast.ClassDef}
+        return [x for name in names for each in self._by_class[name] for x in self._of_value(each)]
+
+    @cached_property
+    def _by_class(self) -> dict[str, list[Any]]:
+        values = [x for each in self._variables.values() for x in list(each.values())]
+        owners = [each for each in values if type(kind_of(each)) is Instance]
+        values += (x for each in owners for x in list(attributes_of(each).values()))
+        found = defaultdict(list)
+        for value in values:
+            for base in type(value).__mro__:
+                found[base.__name__].append(value)
+        return found
+
+    def _items(self, node: ast.AST) -> list[Meaning]:
+        """Of a container, with those that the source gave it and that it has lost since."""
+        found: list[Meaning] = []
+        for each in self._of(node):
+            if type(each) is Own and is_a(each.value, BASES):
+                found += (x for item in Items(each.value).ends() for x in self._of_value(item))
+                found += self._of_all(self._source.given.get(self._source.place_of(node), ()))
+            else:
+                found.append(each)
+        return found
+
+    def _result(self, called: Meaning) -> list[Meaning]:
+        if isinstance(called, Library):  # All that comes of it is that library's too.
+            return [Library(called.name.partition("()")[0] + "()")]
+        if isinstance(called, Own):
+            return [] if is_a(called.value, type) else [_DATA]
+        if isinstance(called, ast.Lambda):
+            return self._of(called.body)
+        return self._given(f"{getattr(called, 'name', '')}()")
+
+    def _attribute(self, owner: Meaning, name: str) -> list[Meaning]:
+        if isinstance(owner, Library):
+            return [owner if "()" in owner.name else Library(f"{owner.name}.{name}")]
+        if not isinstance(owner, Own):
+            return []
+        held = attributes_of(owner.value)
+        layers = held["_modules"] if is_a(held.get("_modules"), dict) else {}
+        value = getattr_static(owner.value, name, layers.get(name))
+        if value is None:
+            return [_DATA] if owner is _DATA else []
+        found = self._of_value(value)
+        # The search sees what a library's method does to such a value.
+        is_method = name not in held and hasattr(type(value), "__get__")
+        return [_DATA if is_method and type(x) is Library else x for x in found]
+
+    def _of_value(self, value: Any) -> list[Meaning]:
+        kind = type(value)
+        if is_scratch(value) or id(value) in self._held:
+            return [_DATA]
+        if kind in (MethodType, BuiltinFunctionType) and not is_a(
+            value.__self__, ModuleType | None
+        ):
+            owners = self._of_value(value.__self__)
+            return [x for each in owners for x in self._attribute(each, value.__name__)]
+        if kind in (partial, staticmethod, classmethod):
+            return self._of_value(value.func if kind is partial else value.__func__)
+        inner = attributes_of(value).get("__wrapped__")
+        wrapped = [] if inner is None else self._of_value(inner)
+        if kind is FunctionType and is_own_code(value):
+            return [*self._source.functions_at(value.__code__), *wrapped]
+        if is_a(value, (ModuleType, type, FunctionType, BuiltinFunctionType)):
+            if kind is not BuiltinFunctionType and is_own_code(value):
+                return [Own(value)]
+            module = "" if is_a(value, ModuleType) else f"{value.__module__}."
+            return wrapped or [_DATA if module == "builtins." else Library(module + value.__name__)]
+        if kind_of(value) or is_a(value, BASES) or plain_node(value) is not NOT_PLAIN:
+            return [Own(value)]
+        return wrapped or [Library(f"{kind.__module__}.{kind.__name__}")]
+
+
+def _is_seen(meaning: Library | Own | None, called: ast.expr, *, is_used: bool) -> bool:
+    if meaning is not None:
+        return isinstance(meaning, Own) or is_harmless(meaning.name, is_used=is_used)
+    # Nothing shows whose method it is, as with an argument that a library gives to a callback.
+    torch, word = imported_torch(), last_word(called)
+    kinds = *_OF_DATA, *((torch.Tensor, torch.nn.Module, torch.optim.Optimizer) if torch else ())
+    is_known = any(hasattr(each, word) for each in kinds) or only_computes(word, is_used=is_used)
+    return type(called) is ast.Attribute and is_known

@@ -1,0 +1,53 @@
+"""The libraries' calls that are known to leave nothing unseen on which training could depend.
+
+Any other call may. So a name that is missing here costs a refusal, and never a wrong result.
+"""
+
+import re
+
+# They send things out of the process.
+_OUTPUT = re.compile(
+    r"(aim|boto3|botocore|bz2|clearml|comet_ml|concurrent|csv|fsspec|gzip|h5py|httpx|huggingface_hub"
+    r"|imageio|io|joblib|json|logging|loguru|lzma|matplotlib|mlflow|neptune|orbax|pathlib|pickle|PIL"
+    r"|pprint|requests|rich|safetensors|seaborn|shutil|sqlite3|structlog|subprocess|sys\.std...|tarfile"
+    r"|tempfile|tensorboardX?|threading|torch\.(profiler|utils\.tensorboard)|tqdm|traceback|trackio"
+    r"|urllib|wandb|warnings|yaml|zipfile|absl\.logging)\b"
+)
+# A checkpoint has what they change, or each pass begins it afresh.
+_KEPT = re.compile(
+    r"(samestep|bisect|collections|heapq|queue|random|numpy\.random|os\.(environ|_Environ))\b"
+    r"|(numpy|sys|torch)\b.*\.(seterr|setrecursionlimit|manual_seed(_all)?|enable_\w+_sdp"
+    r"|use_deterministic_algorithms"
+    r"|set_(default_dtype|grad_enabled|num_threads|float32_matmul_precision))$"
+)
+# They return their results, but some of their functions are settings.
+_COMPUTING = re.compile(
+    r"(accelerate|contextlib|copy|dataclasses|datetime|decimal|einops|flax|fractions|functools|gc"
+    r"|genericpath|glob|hashlib|itertools|jax|jaxlib|math|numpy|operator|optax|os|pandas|peft|posix"
+    r"|posixpath|psutil|(pytorch_)?lightning|re|resource|scipy|sklearn|statistics|string|struct|sys"
+    r"|textwrap|time|tokenizers|torch|torchmetrics|torchvision|transformers|types)\b"
+)
+_SETTING = re.compile(r"_*(set(?!\w+1d)|enable|disable|register|update|use_)|\w*_set_")
+_WRITES = re.compile(
+    r"(save|log|print|write|dump|to_|wait|reset_peak|assert_)\w*|\w+_|backward|chdir|chmod|close"
+    r"|collect|copyto|empty_cache|_?exit|flush|fsync|kill|link|lseek|makedirs|mkdir|readv?|remove"
+    r"|rename|replace|rmdir|sleep|symlink|synchronize|system|unlink|utime|block_until_ready"
+)
+
+
+def is_harmless(name: str, *, is_used: bool) -> bool:
+    """`name` is such as `torch.save` or `torch.optim.SGD().step`. `is_used` is about its result."""
+    name, word = name.lstrip("_"), name.rpartition(".")[2]
+    if _OUTPUT.match(name) or _KEPT.match(name):
+        return True
+    return bool(_COMPUTING.match(name)) and ("()" in name or only_computes(word, is_used=is_used))
+
+
+def may_be_assigned(name: str) -> bool:
+    """Whether an assignment to an attribute or an item of this is harmless."""
+    return bool(_OUTPUT.match(name)) or name.startswith(("os.", "samestep."))
+
+
+def only_computes(word: str, *, is_used: bool) -> bool:
+    """Whether a function of this name is called for its result or its output."""
+    return not _SETTING.match(word) and (is_used or bool(_WRITES.fullmatch(word)))

@@ -1,0 +1,107 @@
+"""Names what a resume would lack, though it restores all the data that the search finds.
+
+Carried data may say that a call has been made, as in `if not done: library.switch(); done = True`.
+Restored, it keeps the new process from making that call. So the call's effect counts as data that
+cannot be saved. See journal/bugs/unseen-data-lost-at-resume.md.
+"""
+
+import ast
+import linecache
+import re
+import sys
+from collections.abc import Iterator, Mapping
+from types import CodeType, FrameType
+from typing import Any
+
+from samestep.core.carried import EFFECT, listed
+from samestep.state.outside.changes import Change, Search
+from samestep.state.outside.effects.calls import Calls
+from samestep.state.outside.effects.loop import Loop
+from samestep.state.outside.effects.source import Source, variable
+from samestep.state.outside.kinds import attributes_of
+from samestep.state.outside.parts.held import Named
+from samestep.state.outside.parts.process import Stack
+from samestep.state.outside.parts.running import FOR, variables
+from samestep.state.outside.relative import Place
+from samestep.system.own_code import is_own_file
+
+_LONGEST = 80
+
+
+class LostEffects:
+    """It judges each name once for each loop. What it has named stays named."""
+
+    def __init__(self, held: Mapping[str, Named]) -> None:
+        self.names: set[str] = set()
+        self.has_left = False  # Whether the program has left its loop.
+        self._held = held
+        self._source = Source({})
+        self._judged: set[tuple[str, str]] = set()
+        self._waits: set[tuple[tuple[CodeType, int], ...]] = set()
+        self._loop = Loop()
+
+    def look(self, search: Search, stack: Stack) -> None:
+        wait = tuple((each.f_code, each.f_lineno) for each in stack.frames)
+        if not self.has_left and wait not in self._waits:
+            self._waits.add(wait)
+            self._judged.clear()
+        changes = {(x.name, x.key): x for x in search.changes if not x.is_quiet}
+        if changes.keys() <= self._judged:
+            return
+        scopes = self._read(stack.frames)
+        for each in self._waits:
+            self._loop.add(self._source, each)
+        held = {id(each.find(stack)) for each in self._held.values()}
+        calls = Calls(self._source, self._loop, scopes, held)
+        for change in (changes[key] for key in changes.keys() - self._judged):
+            places = self._places(change, search.owners[change.path][0], scopes)
+            if call := calls.first_unseen(self._decided_by(places, change.name)):
+                self.names.add(f"{EFFECT}`{call[-_LONGEST:]}` behind {listed([change.name])}")
+        self._judged = set(changes)
+
+    def _decided_by(self, places: set[Place], name: str) -> Iterator[ast.AST]:
+        source, loop = self._source, self._loop
+        for guard in source.decided_by(places, re.findall(r"\w+", name), loop.decides):
+            yield from guard.decides
+        for stage in loop.stages:  # A new process has run only its first round.
+            nodes = (x for x in loop.walk(stage) if type(getattr(x, "ctx", None)) is ast.Store)
+            if not places.isdisjoint(map(source.place_of, nodes)):
+                yield stage
+
+    def _read(self, frames: list[FrameType]) -> dict[ast.AST, Mapping[str, Any]]:
+        """Reads the source, and returns the variables of each module and running function."""
+        modules = map(attributes_of, list(sys.modules.values()))
+        files = {x: each for each in modules if type(x := each.get("__file__")) is str}
+        files = {x: each for x, each in files.items() if x.endswith(".py") and is_own_file(x)}
+        files |= {each.f_code.co_filename: each.f_globals for each in frames}
+        if not files.keys() <= self._source.scopes.keys():
+            self._source = Source({x: "".join(linecache.getlines(x, files[x])) for x in files})
+        running = {
+            x: variables(each) for each in frames for x in self._source.functions_at(each.f_code)
+        }
+        return {**{self._source.scopes[x][0]: each for x, each in files.items()}, **running}
+
+    def _places(
+        self, change: Change, owner: Any, scopes: Mapping[ast.AST, Mapping[str, Any]]
+    ) -> set[Place]:
+        """Those by which the source may read it."""
+        words, homes = set(), list(scopes)
+        if change.name.startswith("the count in "):
+            heads = (each.target for each in self._loop.passes if type(each) is ast.For)
+            for node in (x for each in heads for x in ast.walk(each)):
+                held = scopes.get(self._source.scope_of(node), {})
+                if type(node) is ast.Name and type(held.get(node.id)) in (int, float, bool, str):
+                    words.add(node.id)
+        elif change.name.startswith("the place in "):
+            words.update(re.findall(r"\w+", change.name.partition("`for")[2]))
+        else:
+            words.add(re.sub(r"\[.*?\]", "", change.name).rpartition(".")[2])
+            words.update([change.key[1:]] if change.key.startswith("[") else ())
+        words.update(k for each in scopes.values() for k, x in list(each.items()) if x is owner)
+        # All that lies in a generator goes by its name, so the path must give the variable.
+        keys = (x for x in (change.key, *change.path[:0:-1]) if type(x) is str)
+        inner = next((x for x in keys if x.isidentifier() or x.startswith(FOR)), "")
+        if more := set(re.findall(r"[^\W\d]\w*", inner.removeprefix(FOR))) - words:
+            words |= more
+            homes += self._source.generators
+        return {place for x in words for place in ((None, x), *(variable(at, x) for at in homes))}

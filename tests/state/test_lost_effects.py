@@ -1,0 +1,158 @@
+"""A flag is never restored without what the call behind it did. Output needs no restoring."""
+
+import pytest
+
+from tests.state.test_restored_data import program  # noqa: F401
+
+# ruff: noqa: F811
+
+C = "import ctypes; c = ctypes.CDLL(None)\n"
+ONCE = """
+class Once:
+    done = False
+    def __init__(self): self.library = ctypes.CDLL(None)
+    def __call__(self):
+        was, self.done = self.done, True
+        return not was
+    @property
+    def is_due(self): return not self.done
+    def seed(self):
+        if self.done: return
+        self.done = True
+        self.library.srand(7)
+    def run(self, what, *arguments):
+        if self(): what(*arguments)
+x = Once()
+"""
+LOST = {
+    "a flag": ("x = False", "if not x: c.srand(7); x = True"),
+    "beside output": ("x = False", "if not x: print(n); c.srand(7); x = True"),
+    "a result that is kept": ("x = None", "if x is None: x = [c.srand(7)]"),
+    "a stage": ("x = 0", "if x < n // 2: x += 1; c.srand(x)"),
+    "a count": ("x = 0", "x += 1\nif x % 9 == 1: c.srand(x)"),
+    "else": ("x = False", "if x: pass\nelse: c.srand(7)\nx = True"),
+    "continue": ("x = False", "if x: continue\nx = True\nc.srand(7)"),
+    "or": ("x = False", "x or c.srand(7)\nx = True"),
+    "match": ("x = 0", "match x:\n  case 0: c.srand(7)\nx = 1"),
+    "while": ("x = [7]", "while x: c.srand(x.pop())"),
+    "for": ("x = [7]", "for k in x: c.srand(k)\nx.clear()"),
+    "except": ("x = {}", "try: x[0]\nexcept KeyError: x[0] = 1; c.srand(7)"),
+    "a key": ("x = {'done': 0}", "if not x.get('done'): c.srand(7); x['done'] = 1"),
+    "a set": ("y = set(); x = y", "if 1 not in x: c.srand(7); x.add(1)"),
+    "another name": ("y = None; x = set(); y = x", "if 1 not in x: c.srand(7); x.add(1)"),
+    "a copy": ("x = False", "due = not x; x = True\nif due: c.srand(7)"),
+    "a choice": ("x = 0", "due = False\nif not x: due = x = True\nif due: c.srand(7)"),
+    "a function": ("x = False\ndef f(): c.srand(7)", "if not x: f(); x = True"),
+    "an argument": ("x = 0\ndef f(k):\n  if k == 0: c.srand(7)", "f(x); x = 1"),
+    "a default": ("def f(x=[]):\n  if not x: c.srand(7); x.append(1)", "f()"),
+    "a partial": ("x = 0; f = functools.partial(c.srand, 7)", "if not x: f(); x = 1"),
+    "a list of work": ("x = [lambda: c.srand(7)]", "if x: x.pop()()"),
+    "a table of stages": ("x = 0; to = [lambda: c.srand(7), int]", "to[x](); x = 1"),
+    "getattr": ("x = 0", "if not x: getattr(c, 'srand')(7); x = 1"),
+    "map": ("x = 0", "if not x: list(map(c.srand, [7])); x = 1"),
+    "a late import": ("x = 0", "if not x:\n  import locale as k; k.setlocale(k.LC_TIME); x = 1"),
+    "a method": (ONCE, "x.seed()"),
+    "a property": (ONCE, "if x.is_due: c.srand(7); x.done = True"),
+    "a called object": (ONCE, "if x(): c.srand(7)"),
+    "a callback": (ONCE, "x.run(c.srand, 7)"),
+    "a generator": (
+        "def f():\n  for k in range(99):\n    if k == 1: c.srand(7)\n    yield\nx = f()",
+        "next(x)",
+    ),
+}
+
+
+@pytest.mark.parametrize("case", LOST)
+def test_a_call_behind_carried_data_is_named_as_lost(program, case):
+    before, inside = LOST[case]
+    program.write(C + before, inside)
+    lost = program.run(program.run(), 3).carried.lost
+    assert [name for name in lost if name.startswith("the effect of `")]
+
+
+def test_the_name_has_the_call_and_the_data(program):
+    program.write(C, "if i == 0: c.srand(7)", loop="i, n in enumerate(job.steps())")
+    name = "the effect of `c.srand()` behind the count in enumerate()"
+    assert program.run().carried.unsaved == (name,)
+
+
+@pytest.mark.parametrize("config", ["jax.config", "config"])
+def test_a_setting_of_jax_is_named(program, config):
+    pytest.importorskip("jax")
+    inside = f"if not x: {config}.update('jax_enable_x64', False); x = True"
+    run = program.write("import jax; from jax import config; x = False", inside).run()
+    assert run.carried.unsaved == (f"the effect of `{config}.update()` behind `x`",)
+
+
+def test_an_assignment_in_another_file_is_named(program, tmp_path, monkeypatch):
+    (tmp_path / "switches.py").write_text("import heapq\ndef switch(): heapq.mode = 1")
+    monkeypatch.setattr("heapq.mode", 0, raising=False)
+    monkeypatch.syspath_prepend(tmp_path)
+    program.write("import switches; x = 0", "if not x: switches.switch(); x = 1")
+    try:
+        assert program.run().carried.unsaved == ("the effect of `heapq.mode =` behind `x`",)
+    finally:
+        del __import__("sys").modules["switches"]
+
+
+TORCH = "import torch; model = state['model'] = torch.nn.Linear(2, 2)\n"
+EVALUATES = """
+@torch.no_grad()
+def evaluate(net):
+    net.eval()
+    scores = []
+    for rows in torch.utils.data.DataLoader(torch.ones(4, 2), 2):
+        scores.append(net(rows.to('cpu')).softmax(1).mean().item())
+    net.train(); torch.cuda.empty_cache()
+    return np.mean(scores)
+"""
+BOARD = """
+from torch.utils.tensorboard import SummaryWriter
+class Log:
+    def __init__(self): self.writer = SummaryWriter('board')
+    def add(self, k): self.writer.add_scalar('k', k); self.writer.close()
+log = Log()
+"""
+HARMLESS = {
+    "printing": ("import sys", "print(f'{n}'.strip()); sys.stdout.flush()"),
+    "logging": ("import logging; log = logging.getLogger('a')", "log.info(n); logging.debug(n)"),
+    "a file": ("import json", "with open('f', 'w') as f: json.dump(n, f); f.write('')"),
+    "folders": (
+        "import os, shutil; top = pathlib.Path('a')",
+        "os.makedirs(top); (top / 'b').write_text(''); shutil.rmtree(os.path.join('a'))",
+    ),
+    "NumPy": ("", "np.save('w', state['w']); state['log'].append(np.ones(2).sum())"),
+    "torch.save": (TORCH, "torch.save(copy.deepcopy(model.state_dict()), 'best')"),
+    "torch's evaluation": (TORCH + EVALUATES, "print(evaluate(model))"),
+    "torch's tensorboard": (BOARD, "log.add(n)"),
+    "a marked function": (C + "def f(): c.getpid()\nf.samestep_scratch = True", "f()"),
+}
+
+
+@pytest.mark.parametrize("case", HARMLESS)
+def test_output_and_arithmetic_behind_carried_data_resume(program, case):
+    for library in ("torch", "tensorboard"):
+        if library in case:
+            pytest.importorskip(library)
+    before, call = HARMLESS[case]
+    inside = f"if -n < best:\n  best = -n\n  {call}\nsee(best)"
+    program.write(before + "\nbest = 9", inside).assert_resumes()
+
+
+def test_a_call_that_each_pass_or_each_process_makes_resumes(program):
+    before = C + "x = 0\ndef begin():\n  if not x: c.srand(1)\nbegin()\nif not x: c.srand(2)"
+    program.write(before, "x += 1; c.srand(x); see(c.rand())").assert_resumes()
+
+
+EPOCHS = "epoch in range(5):\n  {}\n  for n in itertools.islice(steps, 2)"
+
+
+def test_a_call_at_the_start_of_each_epoch_is_named(program):
+    program.write(C, loop=EPOCHS.format("c.srand(epoch)"), joined="steps = job.steps()")
+    lost = program.run(program.run(), 3).carried.lost
+    assert "the effect of `c.srand()` behind the place in `for epoch`" in lost
+
+
+def test_a_call_in_each_pass_of_an_epoch_is_not(program):
+    program.write(C, "c.srand(epoch)", EPOCHS.format("print(epoch)"), "steps = job.steps()")
+    assert program.run(program.run(), 3).carried.lost == {}
