@@ -195,7 +195,7 @@ def check_fork(history: History, policy: Policy) -> None:
             Exit.USAGE,
             f"this fork begins without {listed(names)}, which its parent's program carried from "
             "pass to pass outside `state`, so it may not train as its parent would. To accept "
-            "that, run it with --recover lossy",
+            f"that, run it with --recover lossy{remedy_for_effects(names)}",
         )
 
 

@@ -52,7 +52,7 @@ class Loop:
                 uses = source.mentions.get(scope.name, [])
                 is_given = any(getattr(source.parents[x], "func", None) is not x for x in uses)
                 is_method = type(source.parents[scope]) is ast.ClassDef
-                if is_given or is_method or scope.decorator_list:
-                    return True  # A library may call it.
+                if is_given or is_method or scope.decorator_list or scope in source.generators:
+                    return True  # It may run at any time.
                 todo += uses
         return False
