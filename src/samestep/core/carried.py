@@ -6,6 +6,7 @@ HARMLESS = "~"  # Version 0.4 put it before the names that a job could go on wit
 MOST_NAMED = 8
 MADE = "(after join) "  # Before the name of a variable that is set between `join` and the loop.
 EFFECT = "the effect of "  # Before a call that leaves something where no search can see it.
+PLACE_IN = "the place in "
 READ = "(read)"  # Among the names if the step function can reach data that a pass has changed.
 ALL_STEPS = 2**63 - 1  # For data that lacks what every pass so far has done.
 # A worker that has carried nothing gives this, and the step at which it began, in decimal.

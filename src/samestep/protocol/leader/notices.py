@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from samestep.core.carried import READ, listed
+from samestep.core.carried import EFFECT, PLACE_IN, READ, listed, remedy_for_effects
 from samestep.core.entries import Entry, Policy, Recover, Start, StateSource, Trial, View
 from samestep.core.keepers import Keepers
 from samestep.core.reduce.spec import spell
@@ -88,10 +88,12 @@ def _about_unsaved(history: History, names: list[str]) -> str:
     policy = history.view and history.view.policy
     if policy and policy.recover is not Recover.LATEST:
         return words
+    can_move = not any(name.startswith((EFFECT, PLACE_IN)) for name in names)
     return (
         f"{words}. Once the job has run for a minute, it will not resume without {listed(names)}: "
-        "move that into `state` now, or else resume with --recover origin, which replays every "
-        "step, or with --recover lossy, which accepts the loss"
+        f"{'move that into `state` now, or else ' * can_move}resume with --recover origin, which "
+        "replays every step, or with --recover lossy, which accepts the loss"
+        f"{remedy_for_effects(names)}"
     )
 
 
