@@ -53,3 +53,8 @@ These left the manual for [the earlier figures](earlier-figures.md#on-the-way-to
 
 So did the Trainer. In two of three rounds of `benchmarks/trainer_vs_ddp.py --workers 8 --steps 20`, a worker under torchrun died of SIGABRT, which ends the benchmark. We did not find out why.
 The other round gave 642 ms against DDP's 662 with LoRA, and 985 against 992 with all weights, and the same losses.
+
+## Sixteen real machines
+
+**The question.** 0.4.0 took twice 0.3.0's time for 64 MiB from 8 workers on each of 16 machines. Is that won back, now that every link is encrypted? A loopback cannot say, since
+there the network costs the cores far less. This version, d97963f and bare sockets take turns on the same machines, three times.
