@@ -2,7 +2,7 @@
 
 import pytest
 
-from samestep.core.carried import READ
+from samestep.core.carried import ALL_STEPS, READ
 from tests.state.test_restored_data import program  # noqa: F401
 
 # ruff: noqa: F811
@@ -81,9 +81,23 @@ def test_what_holds_more_than_data_is_left_to_the_process(program, first, change
     assert program.write(first, change).run().data[3] == b""
 
 
-def test_an_object_that_comes_to_hold_more_than_data_is_named_at_a_resume(program, capsys):
+MESSAGE = "from email.message import Message; x = Message()"
+
+
+@pytest.mark.parametrize(
+    ("first", "change"),
+    [
+        ("", "x.set_unixfrom(threading.Lock())"),
+        ("", "x.set_unixfrom(lambda: n); x.set_type('a/b')"),
+        ("; x.set_payload([])", "x.attach(lambda: n)"),
+    ],
+)
+def test_an_object_that_comes_to_hold_more_than_data_is_lost(program, first, change):
+    program.write(MESSAGE + first, change)
+    assert program.run(program.run(), 3).carried.lost == {"x": ALL_STEPS}
+
+
+def test_one_that_each_pass_makes_anew_is_not(program):
     program.write(
-        "from email.message import Message; x = Message()", "x.set_unixfrom(threading.Lock())"
-    )
-    assert program.run(program.run(), 3).carried.lost == {}
-    assert "begins `x` afresh" in capsys.readouterr().err
+        MESSAGE, "x = Message(); x.set_unixfrom(threading.Lock()); see(n)"
+    ).assert_resumes()

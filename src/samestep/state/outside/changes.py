@@ -213,8 +213,10 @@ class Search:
                 elif self._is_missed(item):
                     left.append(key)
         named = {key for key, change in saved.items() if not change.is_quiet}
+        if left and is_held(known.path):  # Nothing shows what the library needs it for.
+            self.unsaved.update(map(title.of, left))
+            return
         if parts.is_librarys and (left or not named):
-            self.left.update(title.of(key) for key in left if is_held(known.path))
             return  # It all begins afresh, so that its attributes agree with each other.
         for key in left:
             is_needed = not named.isdisjoint(_depending_on(key, visit, parts, changed))

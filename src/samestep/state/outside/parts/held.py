@@ -8,6 +8,7 @@ See journal/bugs/unseen-data-lost-at-resume.md.
 import fcntl
 import os
 import stat
+import weakref
 from collections.abc import Iterator
 from contextlib import suppress
 from enum import Enum
@@ -40,13 +41,17 @@ class Named(Kind):
 
     def __init__(self, depth: int, name: Dotted, first: Any) -> None:
         self.name, self._depth, self._identity = name, depth, _identity(first)
+        self._first: weakref.ref[Any] | None = None  # A new object may get its address.
+        with suppress(TypeError):
+            self._first = weakref.ref(first)
 
     def find(self, stack: Stack) -> Any:
         """`ABSENT` once the name stands for something else."""
         found = ABSENT
         for frame in stack.frames[self._depth : self._depth + 1]:
             found = _along(frame.f_globals | variables(frame), self.name)[-1]
-        return found if _identity(found) == self._identity else ABSENT
+        is_alive = self._first is None or self._first() is not None
+        return found if is_alive and _identity(found) == self._identity else ABSENT
 
 
 class Table(Named):
