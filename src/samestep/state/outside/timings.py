@@ -101,7 +101,10 @@ def _writes(scope: ast.AST) -> Iterator[tuple[ast.expr, ast.expr]]:
 
 
 def _has_data_for_key(target: ast.expr) -> bool:
-    return type(target) is ast.Subscript and type(target.slice) not in (ast.Constant, ast.Slice)
+    match target:
+        case ast.Subscript(_, ast.Constant() | ast.Slice() | ast.Attribute(_, "number" | "epoch")):
+            return False
+    return type(target) is ast.Subscript
 
 
 def _adds_nothing(target: ast.expr, value: ast.expr) -> bool:
@@ -116,13 +119,17 @@ def _shared(scope: ast.AST) -> Iterator[ast.expr]:
     nodes = list(nodes_of(scope))
     parents = {child: node for node in (scope, *nodes) for child in ast.iter_child_nodes(node)}
     filled = {_last_word(_container(x)) for x, _ in _writes(scope) if _is_filled(x)}
+    stored = {
+        ast.unparse(x) for x in nodes if type(x) is ast.Subscript and type(x.ctx) is ast.Store
+    }
 
     def is_only_read(node: ast.AST, *, is_listed: bool) -> bool:
         match parent := parents.get(node), parents.get(parent or node):
             case ast.Subscript(value, _, ast.Store()), _:
                 return is_listed or value is not node
             case ast.Subscript(value) as item, _:
-                return value is not node or is_only_read(item, is_listed=is_listed)
+                is_timing = type(item.slice) is ast.UnaryOp or ast.unparse(item) in stored
+                return value is not node or is_timing or is_only_read(item, is_listed=is_listed)
             case ast.Attribute(_, verb), ast.Call(function) as call if function is parent:
                 if verb in _FILLING:
                     return is_listed
