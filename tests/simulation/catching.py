@@ -14,7 +14,7 @@ from samestep.protocol.member.steps import Steps
 from samestep.storage import pool_sets
 from samestep.storage.archive import Archive
 
-from . import planted, seats, stages
+from . import keepers, planted, seats, stages
 from .runner import run_seed
 from .world import Violation
 
@@ -54,6 +54,7 @@ PLANTED = {
         ("alone", planted.ALONE_BUGS),
         ("metrics", planted.METRICS_BUGS),
         ("survivors", planted.SURVIVOR_BUGS),
+        ("keepers", keepers.BUGS),
         ("shards", planted.SHARD_BUGS),
         ("stores", planted.STORE_BUGS),
         ("departures", planted.DEPARTURE_BUGS),

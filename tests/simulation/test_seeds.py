@@ -21,6 +21,7 @@ _LEDGER_FAULTS = {"coordinator reboot", "disk rollback", "outage", "partition", 
 MUST_HAPPEN = {
     "ledger": {*_LEDGER_FAULTS, "slow disk", "confirmed"},
     "moves": {"take-up", "old log met", "diverged", "partition"},
+    "keepers": {"rows from a checkpoint", "View from LIVE", "state for a follower"},
     "job": {
         *_LEDGER_FAULTS,
         *("agent crash", "worker crash", "eviction", "checkpoint rot", "new world size"),
@@ -79,6 +80,7 @@ _QUICKLY_FOUND = {
             ("pairs", 0, 450),
             ("metrics", 0, 300),
             ("survivors", 0, 450),
+            ("keepers", 0, 300),
             ("shards", 0, 450),
             ("stores", 0, 300),
             ("departures", 0, 150),
@@ -108,6 +110,7 @@ def test_every_promise_holds(scenario, first):
         ("job", 2428),
         ("alone", 41100095),
         ("departures", 2308),
+        *(("keepers", seed) for seed in (3, 1600, 1603)),
         ("forks", 8100209),
     ],
 )

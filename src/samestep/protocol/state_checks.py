@@ -56,6 +56,7 @@ class StateChecks:
         for name, each in self.keepers.items():
             last = new - 1 if each.last - each.first + 1 >= old else min(each.last, new - 1)
             self.keepers[name] = Keepers(each.first, max(each.first, last), each.needed)
+        self.foreseen = {x: range(y.start, min(y.stop, new)) for x, y in self.foreseen.items()}
 
     def note_fork(self, carried: tuple[str, ...]) -> None:
         lacking = self.unsaved if self.clear_from is None else []

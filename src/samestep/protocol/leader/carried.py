@@ -8,6 +8,9 @@ halts until the user chooses.
 Each rank that carries saved data is a *keeper* of it. The job also goes back when a keeper's worker
 is lost or its rank goes to another, and when a new rank needs what all others carry. It never takes
 a size that would lose a keeper's data. See journal/keepers.md.
+
+A rank that may have become a keeper unseen counts as one, but holds up no change of size.
+See journal/foresight.md.
 """
 
 from collections.abc import Collection, Iterable, Sequence
@@ -29,7 +32,8 @@ def is_cheap_to_rebuild(history: History) -> bool:
 
 def needs_no_checkpoint(history: History) -> bool:
     """Whether the job has `state=None`, and carries nothing that a checkpoint would hold."""
-    return bool(history.start and history.start.settings.stateless and not history.checks.saved)
+    carries = history.checks.saved or history.checks.foreseen
+    return bool(history.start and history.start.settings.stateless and not carries)
 
 
 def is_lost(history: History, policy: Policy, start: int, kept: Iterable[Heartbeat]) -> bool:
@@ -61,6 +65,8 @@ def must_go_back(
     if start > history.origin and (ranks := keepers(history, policy)):
         size = _size(each.machine for each in members)  # No replay helps a rank beyond it.
         lacks_saved |= any(rank < size for rank in ranks - _staying(history, members))
+        # But another rank may then make the change that such a rank had yet to tell of.
+        lacks_saved |= any(each.stop > size for each in history.checks.foreseen.values())
         if size > (old := _size(history.view.machines if history.view else ())):
             lacks_saved |= any(x.last - x.first + 1 >= old for x in history.checks.keepers.values())
     return (lacks_saved and _is_guarded(policy)) or is_lost(history, policy, start, kept)
@@ -68,8 +74,10 @@ def must_go_back(
 
 def keepers(history: History, policy: Policy) -> set[int]:
     """The ranks whose workers must not begin afresh, since they carry data for the program."""
-    found = history.checks.keepers.values() if _is_guarded(policy) else ()
-    return set[int]().union(*(range(each.first, each.last + 1) for each in found))
+    if not _is_guarded(policy):
+        return set()
+    found = (range(each.first, each.last + 1) for each in history.checks.keepers.values())
+    return set[int]().union(*found, *history.checks.foreseen.values())
 
 
 def has_lost_keeper(history: History, policy: Policy, heartbeat: Heartbeat) -> bool:

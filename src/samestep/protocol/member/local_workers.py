@@ -122,6 +122,8 @@ class LocalWorkers:
                     usable &= len(view.machines) == 1
                 if rank == view.survivor and worker.step == view.ahead:
                     worker.set_ahead(view.ahead - step)
+                elif view.source is StateSource.CHECKPOINT and step:
+                    usable &= worker.rank == rank  # Only a new one gets that rank's carried data.
                 at = worker.step + len(worker.backlog) - worker.ahead
                 fits = keeps and at == step and usable
             if not fits and worker.step is not None and (worker.in_pass or worker.step < step):

@@ -129,7 +129,7 @@ class Supplier:
 
     def _ask_for_state(self) -> None:
         """The last trusted worker has the memory ready. The step goes on while the copy travels."""
-        holders = [each for each in self._context.local_workers.all if each.can_donate]
+        holders = [x for x in self._context.local_workers.all if x.can_donate and not x.ahead]
         trusted = [worker for worker in holders if worker.trusted]
         if trusted and not any(worker.donating for worker in trusted):
             trusted[-1].begin_donation(self._context.step)

@@ -1,0 +1,9 @@
+# A survivor was asked for a state that it had left behind (fixed before any release)
+
+**How it showed.** Seed 3 of the simulator's `keepers`: a worker at step 33 was told to give the state of step 30.
+
+**Cause.** The others were replaying to match that survivor's passes, under `balance`. A follower asked its machine for the state, and the survivor was the only trusted worker there.
+
+**Fix.** A worker that is ahead of its machine supplies no follower.
+
+**Test.** That seed, in `tests/simulation/test_seeds.py`.

@@ -1,0 +1,27 @@
+"""Rank 0's rows outlast faults that random seeds seldom bring together."""
+
+from samestep.core.entries import Policy, StateSource
+from samestep.core.errors import Exit
+
+from .keepers import CollectingJob
+from .world import World
+
+
+def test_a_worker_that_was_just_restored_does_not_become_rank_0_without_its_rows():
+    policy = Policy(3, min_machines=2, keep_every=3, self_test=False)
+    job = CollectingJob(
+        World(0), coordinators=1, workers=[1, 1, 1], policy=policy, steps=9, slots=3, compute_s=5.0
+    )
+    job.first_row, history = 0, job.referee.history
+
+    def workers():
+        return [agent.local_workers[0] for agent in job.agents()]
+
+    assert job.world.run(300, lambda: history.cursor == 5)
+    for worker in workers():
+        worker.crash()
+    assert job.world.run(300, lambda: all(worker.step == 3 for worker in workers()))
+    job.world.processes[history.view.machines[0].address].die()
+    assert job.world.run(300, lambda: history.view.world_size == 2)
+    assert (history.view.source, history.view.start) == (StateSource.CHECKPOINT, 3)
+    assert job.world.run(300, job.ended) and job.referee.ending.code is Exit.FINISHED
