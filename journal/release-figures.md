@@ -58,3 +58,15 @@ The other round gave 642 ms against DDP's 662 with LoRA, and 985 against 992 wit
 
 **The question.** 0.4.0 took twice 0.3.0's time for 64 MiB from 8 workers on each of 16 machines. Is that won back, now that every link is encrypted? A loopback cannot say, since
 there the network costs the cores far less. This version, d97963f and bare sockets take turns on the same machines, three times.
+
+**It is.** These are the median steps of 1e26e15f's runs, in ms and in their order. All six jobs ended with one digest.
+
+| | First | Second | Third |
+| --- | --- | --- | --- |
+| d97963f, unencrypted | 422 | 373 | 331 |
+| This version | 343 | 340 | 365 |
+| Bare sockets, with equal shares | 530 | 383 | 578 |
+| 126 MB at the rate of a flood | 387 | 336 | 428 |
+
+The ranges overlap, so the two versions are level, and no gain is shown. The goal of 1.25 times the wire's time is met as it is measured, but a step that beats the flood shows that the flood
+understates these links. A machine's peak memory is 1.32 GiB, against 1.02.
