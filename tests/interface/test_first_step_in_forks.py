@@ -4,12 +4,12 @@ import pytest
 
 from tests.interface.small_jobs import result, run, write
 from tests.interface.test_carried_data import with_preamble
+from tests.interface.test_other_first_state import write_unseeded
 
 pytestmark = pytest.mark.slow
-OPEN = pytest.mark.xfail(strict=True, reason="first-step-stops-a-fork")
 
 
-@pytest.mark.parametrize("kept", ["job.rank", pytest.param("job.first_step", marks=OPEN)])
+@pytest.mark.parametrize("kept", ["job.rank", "job.first_step"])
 @pytest.mark.parametrize(
     ("before", "at"),
     [("state['noise'] = np.random.default_rng().random(2)", 6), ("", 12)],
@@ -21,3 +21,14 @@ def test_a_fork_runs_a_program_that_notes_where_it_begins(shell, before, at, kep
     run(shell, "--keep-every", 6, workers=1)
     shell.run("fork", "run", "--at", at, "--dir", "fork")
     assert result(run(shell, workers=1, folder="fork")) == 12
+
+
+def test_a_fork_of_a_fork_has_the_first_weights_and_never_begins_from_them(shell):
+    write_unseeded(shell)
+    run(shell, "--keep-every", 2, "--until", 6, workers=1, code=75)
+    shell.run("fork", "run", "--at", 6, "--dir", "fork")
+    shell.run("fork", "fork", "--at", 6, "--dir", "second")
+    assert result(run(shell, workers=1, folder="second")) == 112
+    for path in shell.folder.glob("fork/**/step-000000006-*"):
+        path.unlink()
+    assert "forked at step 6" in run(shell, workers=1, folder="fork", code=1).err

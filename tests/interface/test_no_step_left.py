@@ -1,4 +1,8 @@
-"""A program that skips its loop when no step is left must not export the first weights."""
+"""A program that skips its loop must not export the first weights."""
+
+import os
+import subprocess
+import sys
 
 import pytest
 
@@ -9,6 +13,7 @@ pytestmark = pytest.mark.slow
 EXPORT = "print(state['w'][0], file=open('exported', 'a'), flush=True)"
 RESULT = "print('RESULT', state['w'][0])"
 LOOP = "for step, total in job.map_reduce(gradient):"
+OWN_FILE = "os.path.exists('exported')"
 GUARDS = {
     "an exit": f"if job.first_step >= 12: {EXPORT}; {RESULT}; sys.exit(0)\n    {LOOP}",
     "a rest": f"first = job.first_step\n    {LOOP[:-1]} if 12 - first else ():",
@@ -39,10 +44,6 @@ def test_a_preamble_that_keeps_no_variable_ends_with_the_first_weights(shell, re
     for _ in range(2):
         assert result(run(shell, workers=1)) == 12
         assert (shell.folder / "first").read_text().split() == ["0", "0"]
-
-
-OPEN = pytest.mark.xfail(strict=True, reason="skipped-loop-exports-first-weights")
-OWN_FILE = pytest.param("os.path.exists('exported')", marks=OPEN)
 
 
 @pytest.mark.parametrize("ground", ["job.restarted", OWN_FILE])
@@ -79,10 +80,72 @@ def test_a_program_that_can_tell_that_no_step_is_left_has_its_carried_data(shell
         assert run(shell).out.count("seen 12") == 2
 
 
-@OPEN
-def test_a_program_that_skips_its_loop_with_steps_left_exports_no_first_weights(shell):
-    write(shell, inside=EXPORT)
+def exported(shell):
+    return (shell.folder / "exported").read_text().split()
+
+
+@pytest.mark.parametrize("every", [2, 100], ids=["from a checkpoint", "from step 0"])
+def test_a_program_that_skips_its_loop_with_steps_left_exports_no_first_weights(shell, every):
+    write(shell, inside=f"try: {EXPORT}\nfinally: {EXPORT}")
     edit(shell, LOOP, f"{LOOP[:-1]} if not job.restarted else ():")
-    run(shell, "--keep-every", 2, "--until", 6, workers=1, code=75)
-    run(shell, workers=1, code=2)
-    assert "0.0" not in (shell.folder / "exported").read_text().split()
+    run(shell, "--keep-every", every, "--until", 6, workers=1, code=75)
+    assert "has skipped its loop, at train.py:" in run(shell, workers=1, code=2).err
+    assert not (shell.folder / "exported").exists()
+
+
+@pytest.mark.parametrize("change", ["more steps", "an argument", "carried data"])
+def test_a_finished_job_that_has_steps_to_run_keeps_its_export(shell, change):
+    loop = "seen.append(n)" * (change == "carried data")
+    write(shell, before="seen = []", loop=loop, inside=EXPORT, after="print(len(seen))")
+    edit(shell, LOOP, f"{LOOP[:-1]} if not {OWN_FILE} else ():")
+    run(shell, workers=1)
+    if change == "more steps":
+        edit(shell, "4 * 12])", "4 * 12]); more = 24")
+        edit(shell, "state=state", "state=state, steps=more")
+    run(shell, workers=1, code=2, arguments=["export"] * (change == "an argument"))
+    assert exported(shell) == ["12.0"]
+
+
+def test_a_preamble_above_a_loop_that_is_reached_runs_once_and_with_the_first_weights(shell):
+    write(shell)
+    edit(shell, LOOP, f"{EXPORT}\n    {LOOP[:-1]} if job.first_step < 99 else ():")
+    for _ in range(2):
+        assert result(run(shell, workers=1)) == 12
+    assert exported(shell) == ["0.0"] * 2
+
+
+SAVE = "np.savetxt('exported', w, '%d')"
+UNSEEN = {
+    "a copy above the guard": f"{LOOP[:-1]} if not done else ():",
+    "a loop that the source hides": "for step, total in [job.map_reduce(gradient), ()][done]:",
+}
+
+
+@pytest.mark.parametrize("case", UNSEEN)
+def test_what_came_before_the_skip_was_seen_is_done_again_with_the_last_weights(shell, case):
+    write(shell, before=f"done = {OWN_FILE}", inside=SAVE)
+    edit(shell, LOOP, f"w = state['w'].copy() if done else state['w']\n    {UNSEEN[case]}")
+    for _ in range(2):
+        assert result(run(shell, workers=1)) == 12
+        assert exported(shell) == ["12", "12"]
+
+
+def test_a_worker_that_skips_only_once_ends_with_a_preamble_of_the_first_weights(shell):
+    write(shell, after="print('k is', k)")
+    guard = "not (job.restarted and once('skipped'))"
+    edit(shell, LOOP, f"k = int(state['w'][0])\n    {LOOP[:-1]} if {guard} else ():")
+    for _ in range(2):
+        done = run(shell, workers=1)
+        assert result(done) == 12 and done.out.count("k is") == done.out.count("k is 0") == 1
+
+
+def test_plain_python_starts_again_too(shell):
+    write(shell, inside=EXPORT)
+    edit(shell, LOOP, f"{LOOP[:-1]} if not {OWN_FILE} else ():")
+    variables = os.environ | {"SAMESTEP_DIR": "run"}
+    for _ in range(2):
+        command = sys.executable, "train.py"
+        subprocess.run(
+            command, cwd=shell.folder, env=variables, stdin=subprocess.DEVNULL, check=True
+        )
+    assert exported(shell) == ["12.0"] * 2

@@ -25,5 +25,5 @@ class Past(Record, frozen=True):
     first_file: FirstFile = FirstFile.CURRENT
     compared: int = 0  # The last step whose state the ledger has. See `state.twins`.
     first_state: int = 0  # The digest that it has of the state of step 0,
-    first_checkpoint: int | None = None  # and that of its checkpoint, which a fork lacks.
+    first_checkpoint: int | None = None  # and that of its checkpoint, if the job has that.
     carries: bool = False  # Whether its checkpoints hold data from outside the state.

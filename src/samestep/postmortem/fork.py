@@ -1,7 +1,8 @@
 """Makes the folder of a fork, which is a new job that begins with another job's steps.
 
-A fork gets a checkpoint of its own at the step where it begins, and no earlier one. So it never
-has to replay its parent's steps: its program may differ, and its parent may be deleted.
+A fork gets a checkpoint of its own at the step where it begins. So it never has to replay its
+parent's steps: its program may differ, and its parent may be deleted. It gets that of step 0 too,
+only for `join` to show.
 """
 
 import sys
@@ -111,7 +112,10 @@ def create_fork(
         names, metrics = ledger.history.names_of(at), entry.metrics.get(at - 1, {})
         added.append(replace(checkpoint, names=names, metrics=metrics, late_metrics={}))
     entry = replace(entry, carried=_carried(ledger, at, added[0].state if added else None))
-    write_history(folder, kept(), [entry, *added], f"forked from {files.location} at step {at}")
+    first = _copy_checkpoint(files, ledger.history, 0, folder, job) if at and added else None
+    firsts = [replace(first, names=(), metrics={}, late_metrics={})] if first else []
+    why = f"forked from {files.location} at step {at}"
+    write_history(folder, kept(), [*firsts, entry, *added], why)
     FolderClaim(folder).make(job)
 
 

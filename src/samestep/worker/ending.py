@@ -48,6 +48,11 @@ def go_back_a_step() -> NoReturn:
     _fail(Crashing(NEEDS_A_STEP, None))
 
 
+def be_replaced(why: str) -> NoReturn:
+    """Likewise, but the next worker begins at the same step."""
+    _fail(Crashing(why, None))
+
+
 def _crash_report(error: BaseException) -> Crashing:
     if isinstance(error, Stopped):
         return Crashing(error.reason, Exit.STOPPED)

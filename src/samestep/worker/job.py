@@ -23,7 +23,6 @@ from samestep.state.state import State
 from samestep.transport.memory import check_mappings
 from samestep.worker.body.run import BodyRun
 from samestep.worker.delivery import Callback
-from samestep.worker.ending import go_back_a_step
 from samestep.worker.evaluation import Evaluator, Function
 from samestep.worker.leaving.loop_end import LoopEnd
 from samestep.worker.loop import Loop
@@ -142,19 +141,17 @@ class Job:
         self._evaluator = Evaluator(link, state, order.seed, program=program)
         self._loop = Loop(link, admit, order, feed, state, self._evaluator, start, snapshot)
         self._end = LoopEnd(link, self._loop)
+        if self._restarted:
+            self._loop.watch_for_skip()
 
     @property
     def first_step(self) -> int:
         """The step at which this process's loop begins."""
-        if self._loop.lacks_last_data:
-            go_back_a_step()  # The program could tell that it may skip the loop, which restores it.
-        self._loop.tell_of_restart()
         return self._first_step
 
     @property
     def restarted(self) -> bool:
         """Whether the job had committed steps before this process joined it."""
-        self._loop.tell_of_restart()
         return self._restarted
 
     @property

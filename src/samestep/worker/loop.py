@@ -33,7 +33,7 @@ from samestep.transport.memory import Bytes
 from samestep.worker.body.run import BodyRun
 from samestep.worker.body.stand_in import OutOfReach, StandIn
 from samestep.worker.delivery import Callback, Deliverer
-from samestep.worker.ending import go_back_a_step
+from samestep.worker.ending import end_program, go_back_a_step
 from samestep.worker.evaluation import Evaluator
 from samestep.worker.prepare.preparers import Preparers
 from samestep.worker.seeding import loop_seed, seed_generators
@@ -41,7 +41,9 @@ from samestep.worker.seen import seen
 from samestep.worker.self_check import SelfCheck
 from samestep.worker.session import Abandoned, Session
 from samestep.worker.sharded.sharded import Link, Sharded
-from samestep.worker.start.environment import with_files
+from samestep.worker.skipping.again import SecondStart
+from samestep.worker.skipping.watch import Watch
+from samestep.worker.start.environment import own_files, started_as, with_files
 from samestep.worker.step import Step
 
 Value = TypeVar("Value")
@@ -70,7 +72,7 @@ class Loop:
         """`snapshot` came with `admit`. Unless it is of step 0, it waits for the loop to begin."""
         self._take_place(admit.rank, admit.world_size)
         self._saved = [] if snapshot is None else carried_in(snapshot)
-        self.shows_last_state = False  # See `tell_of_restart`.
+        self._again, self._watch = SecondStart(admit.step, admit.rank), Watch(self._skips_at)
         self._snapshot, self._past = snapshot if admit.step else None, admit.past
         if snapshot is not None and not admit.step:
             state.restore(snapshot)
@@ -78,7 +80,8 @@ class Loop:
         if snapshot is None:
             session.give_initial_state()
         self.self_check = SelfCheck(state)
-        sees_first = self._snapshot is None or not state.values or self._show_first(session, state)
+        needs_first = self._snapshot is not None and state.values and not self._again.skips
+        sees_first = not needs_first or self._show_first(session, state)
         self.self_check.begin_preamble(sees_first_state=sees_first)
         self._has_arrived = False
         self.in_pass = False
@@ -94,6 +97,8 @@ class Loop:
         self._resumed_at, session.waited_s = time.perf_counter(), 0.0
         evaluator.reached(admit.step, in_pass=False)
         seen.job, seen.steps = admit.job, admit.step
+        if self._again.skips:
+            self._restore()
         mark_system_entropy()
 
     def _show_first(self, session: Session, state: State) -> bool:
@@ -126,18 +131,41 @@ class Loop:
         self._sharded = link
 
     @property
-    def lacks_last_data(self) -> bool:
+    def _lacks_last_data(self) -> bool:
         """Whether no step is left, and the loop has yet to restore the program's carried data."""
         return not self._has_arrived and 0 < self._step == self._limit and self._past.carries
 
-    def tell_of_restart(self) -> None:
-        """Call when the program asks where it begins. With no step left, it may skip its loop.
+    def watch_for_skip(self) -> None:
+        """Call at the end of `join`, if the job has committed steps."""
+        if (self._state.values or self._lacks_last_data) and not self._again.skips:
+            texts = {path: text for (_, path), text in own_files().texts.items()}
+            self._watch.start(texts, started_as()[1])
 
-        So it gets the last state now. If it goes to its loop after all, the job goes back.
-        """
-        if self._snapshot is not None and self._step == self._limit and not self._session.in_body:
-            self.shows_last_state = bool(self._state.values)
-            self._restore()
+    def _skips_at(self, place: str) -> None:
+        if not self._session.open or self.failure is not None:
+            return
+        error = self._skips(f"has skipped its loop, at {place}")
+        if self._session.launched:
+            end_program(error)  # At once, since a `finally` may save the state too.
+        self.give_up(error)
+        raise error
+
+    def _skips(self, how: str) -> UsageError:
+        """The program will never ask for a step. Starts it again, or else returns the refusal."""
+        if self._lacks_last_data:
+            if self._session.launched:
+                go_back_a_step()
+        elif self._step == self._limit:
+            self._again.begin(self._end_without_loop)
+        return UsageError(
+            f"the program {how}, so it saw only the job's first state. Only the loop restores a "
+            "later one, so go through it even if the job has finished. To read a job's state, use "
+            "`samestep.load_state`"
+        )
+
+    def _end_without_loop(self) -> None:
+        self._restore()
+        self.finish()
 
     def _restore(self) -> None:
         snapshot, self._snapshot = self._snapshot, None
@@ -153,10 +181,12 @@ class Loop:
         """
         if self._has_arrived:
             return
-        if self.shows_last_state:
-            go_back_a_step()  # The next worker has a step left, and so sees the first state.
+        self._watch.stop()
         self._has_arrived = True
         try:
+            if self._again.skips:
+                self._again.begin(self._end_without_loop)
+                raise UsageError("the program skipped its loop, and now does not. Run it again")
             self.self_check.end_preamble()
             self._restore()
         except Exception as error:
@@ -199,20 +229,12 @@ class Loop:
 
     def finish(self) -> None:
         """The program has left its loop on purpose, or has begun none. Waits for the job's end."""
+        self._watch.stop()
         self.over = True
         self.self_check.leave_loop()
         try:
-            if self._snapshot is not None:
-                raise UsageError(
-                    "the program never asked its loop for a step, so it saw only the job's first "
-                    f"state, and not that of step {self._step}. Go through the loop, even if no "
-                    "step is left. To read a job's state, use `samestep.load_state`"
-                )
-            if self.lacks_last_data:
-                raise UsageError(
-                    "the program never asked its loop for a step, so it lacked the data that it "
-                    "carries outside `state`. Go through the loop, even if no step is left"
-                )
+            if self._snapshot is not None or self._lacks_last_data:
+                raise self._skips("never asked its loop for a step")
             if self.in_pass:
                 self._end_pass()
                 self._evaluator.reached(self._step, in_pass=False)
@@ -230,6 +252,7 @@ class Loop:
 
     def give_up(self, failure: BaseException) -> None:
         """The state may be half updated, so this worker never votes or gives it out again."""
+        self._watch.stop()
         self.failure, was_in_pass, self.in_pass = self.failure or failure, self.in_pass, False
         self._evaluator.reached(self._step, in_pass=False)
         self._session.note_ending(on=True)

@@ -200,7 +200,7 @@ def plan_recovery(
     live, holders = (-1, []) if failing else _live_state(history, machines, heartbeats, policy)
     stateless = carried.needs_no_checkpoint(history)
     if found := newest_checkpoint(
-        history, heartbeats, max(live + 1, last if stateless else 0), last
+        history, heartbeats, max(live + 1, last if stateless else history.origin), last
     ):
         checkpoint, keepers = found
         return plan(checkpoint.step, StateSource.CHECKPOINT, checkpoint.digest, keepers)

@@ -17,6 +17,7 @@ from typing import NamedTuple
 Edges = dict[int, set[int]]
 
 _EXIT = re.compile("RETURN_(VALUE|CONST)|RAISE_|RERAISE")
+_JUMP = re.compile("JUMP_(FOR|BACK)WARD")
 _BACK = re.compile(".*JUMP_BACKWARD(?!_NO_)")
 _GLUE = re.compile("JUMP_|NOP|LOAD_CONST|RETURN_")  # These may have the line of what ran before.
 _COLLECTS = "LIST_APPEND", "SET_ADD", "MAP_ADD"
@@ -57,14 +58,10 @@ class _Flow:
         }
         names = {at: each.opname for at, each in listing.items()}
         self._exits = {at for at in listing if _EXIT.match(names[at])}
-        ends = self._exits | {at for at in listing if re.match("JUMP_(FOR|BACK)WARD", names[at])}
-        usual = [(at, to) for at, to in pairwise(listing) if at not in ends]
-        usual += [(at, each.argval) for at, each in listing.items() if each.opcode in dis.hasjrel]
-        entries = dis.Bytecode(code).exception_entries  # type: ignore[attr-defined]
-        raising = [(at, x.target) for x in entries for at in range(x.start, x.end) if at in listing]
-        self._next, self._after = _edges(usual), _edges(usual + raising)
-        self._before = _edges((to, at) for at, to in usual + raising)
-        self._back = [listing[at] for at in _reached(self._after, [0]) if _BACK.match(names[at])]
+        usual, raising = jumps_in(code)
+        self._next, self._after = edges_of(usual), edges_of(usual + raising)
+        self._before = edges_of((to, at) for at, to in usual + raising)
+        self._back = [listing[at] for at in reached(self._after, [0]) if _BACK.match(names[at])]
 
     def heads(self) -> set[int]:
         found = {at for at, each in self._listing.items() if each.opname == "FOR_ITER"}
@@ -75,10 +72,10 @@ class _Flow:
 
     def cycle(self, head: int) -> set[int]:
         """Empty if it is only a handler of exceptions that goes back to where it came from."""
-        outside = _reached(self._after, [0], {head})
+        outside = reached(self._after, [0], {head})
         ends = {at for at in self._back_jumps({head}) if at not in outside}
         is_loop = ends or self._name(head) == "FOR_ITER"
-        return _reached(self._before, ends - {head}, {head}) | {head} if is_loop else set()
+        return reached(self._before, ends - {head}, {head}) | {head} if is_loop else set()
 
     def is_comprehension(self, head: int, cycle: set[int]) -> bool:
         collects = (self._places[at] for at in cycle if self._name(at) in _COLLECTS)
@@ -90,8 +87,8 @@ class _Flow:
     def statement(self, first: int, heads: set[int]) -> LoopLines:
         cycle = set[int]().union(*map(self.cycle, heads))
         lines = sorted(self.lines(cycle))
-        onward = _reached(self._after, heads) & self._places.keys()
-        outside = self.lines(_reached(self._after, [0, *(ends := self._ends(heads, cycle))], heads))
+        onward = reached(self._after, heads) & self._places.keys()
+        outside = self.lines(reached(self._after, [0, *(ends := self._ends(heads, cycle))], heads))
         laid_within, laid_after = self._layout(first, heads)
         stop = min((x for x in outside | laid_after if x > lines[-1]), default=sys.maxsize)
         # The statement after a loop that can end by itself is always among those outside.
@@ -118,7 +115,7 @@ class _Flow:
 
         Code lies in the source's order, but for handlers of exceptions and copies of short exits.
         """
-        usual = _reached(self._next, heads)
+        usual = reached(self._next, heads)
         closing = [at for at in self._back_jumps(heads) & usual if self.lines([at]) == {first}]
         if not closing:
             return set(), set()
@@ -139,14 +136,24 @@ class _Flow:
         return self._skip_prefix(at + 2) if self._name(at) == "EXTENDED_ARG" else at
 
 
-def _edges(pairs: Iterable[tuple[int, int]]) -> Edges:
+def jumps_in(code: CodeType) -> tuple[list[tuple[int, int]], list[tuple[int, int]]]:
+    """From which offset it can go to which: in the usual way, and by an exception."""
+    listing = {each.offset: each for each in dis.get_instructions(code)}
+    ends = {at for at, x in listing.items() if _EXIT.match(x.opname) or _JUMP.match(x.opname)}
+    usual = [(at, to) for at, to in pairwise(listing) if at not in ends]
+    usual += [(at, each.argval) for at, each in listing.items() if each.opcode in dis.hasjrel]
+    entries = dis.Bytecode(code).exception_entries  # type: ignore[attr-defined]
+    return usual, [(at, x.target) for x in entries for at in range(x.start, x.end) if at in listing]
+
+
+def edges_of(pairs: Iterable[tuple[int, int]]) -> Edges:
     edges: Edges = defaultdict(set)
     for at, to in pairs:
         edges[at].add(to)
     return edges
 
 
-def _reached(edges: Edges, starts: Iterable[int], avoiding: Collection[int] = ()) -> set[int]:
+def reached(edges: Edges, starts: Iterable[int], avoiding: Collection[int] = ()) -> set[int]:
     seen = set(todo := list(starts))
     for at in todo:
         todo += (new := edges[at].difference(seen, avoiding))

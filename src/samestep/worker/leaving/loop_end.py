@@ -84,8 +84,6 @@ class LoopEnd:
             loop.give_up(Stopped.by_ctrl_c())
         elif not is_success(error):
             assert error is not None
-            if loop.shows_last_state:  # It may have failed only for that.
-                error.add_note(NEEDS_A_STEP)
             loop.give_up(error)
         elif failure := loop.failure or (self._left_early and (stop or self._doubt(was_blind))):
             loop.give_up(failure)

@@ -11,7 +11,9 @@ import shlex
 import socket
 import subprocess
 import sys
+from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from itertools import count
 from pathlib import Path
 
@@ -28,6 +30,7 @@ _RUNS = Path("samestep-runs")
 # Other launchers say in these how many copies of the program they have started.
 _COPIES = "WORLD_SIZE", "SLURM_STEP_NUM_TASKS", "OMPI_COMM_WORLD_SIZE", "PMI_SIZE"
 _PATIENCE_S = 1e6  # In effect there is no deadline, since the program may be sitting in a debugger.
+_ends: list[Callable[[], None]] = []
 
 
 def start_own_job() -> int:
@@ -55,8 +58,18 @@ def start_own_job() -> int:
             start_new_session=True,  # Ctrl-C is for the program alone.
         )
     atexit.register(_explain_options, folder)  # It runs after `_end`.
-    atexit.register(_end, ours, launcher, os.getpid())
+    _ends.append(partial(_end, ours, launcher, os.getpid()))
+    atexit.register(end)
     return os.dup(ours.fileno())
+
+
+def is_running() -> bool:
+    return bool(_ends)
+
+
+def end() -> None:
+    if _ends:
+        _ends.pop()()
 
 
 def _new_folder(name: str) -> str:

@@ -31,7 +31,7 @@ class Program:
         self.command, self.directory, script = tuple(command), os.getcwd(), command[0]
         self._calls = Patches()
         self.link: int | None = None  # The descriptor of the link to the agent.
-        self._script, self._sources = script, sources
+        self._script, self.sources = script, sources
         self._path = os.path.abspath(script)
         self._loaded: set[tuple[str, str]] = set()
         name_script(script)
@@ -64,7 +64,7 @@ class Program:
         self, name: str, folders: Sequence[str] | None, target: ModuleType | None = None
     ) -> ModuleSpec | None:
         """Finds a module where it was first read, though it may since have been moved."""
-        for path in self._sources.paths(name):
+        for path in self.sources.paths(name):
             file = Path(path)
             place = file.parent if file.name == "__init__.py" else file.with_suffix("")
             searched = [os.path.abspath(each) for each in folders or sys.path]

@@ -13,6 +13,7 @@ from contextlib import suppress
 from functools import cache
 from pathlib import Path
 from traceback import walk_stack
+from typing import NoReturn
 
 from samestep.system.pools import POOLS, with_threads
 from samestep.worker.leaving import signals
@@ -99,14 +100,14 @@ def begin_script() -> None:
         is_untouched = _has_only_imported(tree := ast.parse(Path(script).read_bytes()))
         _began_in_directory = is_untouched or _knows_first_directory(script)
         if _missed() and _calls_join(tree) and (is_untouched or _is_harmless()):
-            _restart()
+            start_again({})
 
 
 def restart_at_join() -> None:
     """It returns only if there is no need, or no way, to run the script's start again."""
     if not (missed := _missed()):
         return
-    is_harmless = _script() is not None and _is_harmless()
+    is_harmless = is_possible()
     what = "starts again, with" if is_harmless else "cannot start again, so it began without"
     settings = " ".join(f"{name}={value}" for name, value in missed.items())
     print(
@@ -115,7 +116,11 @@ def restart_at_join() -> None:
         file=sys.stderr,
     )
     if is_harmless:
-        _restart()
+        start_again({})
+
+
+def is_possible() -> bool:
+    return _script() is not None and _is_harmless()
 
 
 def _is_harmless() -> bool:
@@ -222,9 +227,9 @@ def _with_workers_settings(variables: dict[str, str]) -> dict[str, str]:
     return {"PYTHONHASHSEED": "0"} | with_threads(variables, threads_in(variables))
 
 
-def _restart() -> None:
+def start_again(more: dict[str, str]) -> NoReturn:
     for stream in sys.stdout, sys.stderr:
         with suppress(OSError, ValueError, AttributeError):
             stream.flush()
     os.chdir(_DIRECTORY)
-    os.execve(sys.executable, sys.orig_argv, _with_workers_settings(first_variables()))
+    os.execve(sys.executable, sys.orig_argv, _with_workers_settings(first_variables()) | more)

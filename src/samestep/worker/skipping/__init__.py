@@ -1,0 +1,1 @@
+"""What becomes of a restarted program that does not go to its loop."""
