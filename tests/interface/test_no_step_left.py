@@ -149,3 +149,24 @@ def test_plain_python_starts_again_too(shell):
             command, cwd=shell.folder, env=variables, stdin=subprocess.DEVNULL, check=True
         )
     assert exported(shell) == ["12.0"] * 2
+
+
+def test_an_export_above_the_choice_is_refused_only_afterwards(shell):
+    """Until it has read its file, the program that skips does the same as the correct one."""
+    write(shell)
+    edit(shell, LOOP, f"{EXPORT}\n    if os.path.exists('enough'): sys.exit(0)\n    {LOOP}")
+    run(shell, "--keep-every", 2, "--until", 6, workers=1, code=75)
+    (shell.folder / "enough").touch()
+    assert "saw only the job's first state" in run(shell, workers=1, code=2).err
+    (shell.folder / "enough").unlink()
+    assert result(run(shell, workers=1)) == 12
+    assert exported(shell) == ["0.0"] * 3
+
+
+@pytest.mark.xfail(strict=True, reason="skipped-loop-has-one-state")
+def test_a_program_that_skips_its_loop_can_export_what_training_has_changed(shell):
+    write(shell, inside=f"w = state['w'] - first; {SAVE}")
+    edit(shell, LOOP, f"first = state['w'].copy()\n    {LOOP[:-1]} if not {OWN_FILE} else ():")
+    for _ in range(2):
+        run(shell, workers=1)
+        assert exported(shell) == ["12", "12"]

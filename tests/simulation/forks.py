@@ -39,16 +39,19 @@ def unbroken(*, balance=False, has_callback=False, **settings):
 
 
 def inherit(parent, at, job):
-    """Gives the new job the ledger and the file that `fork` would write."""
+    """Gives the new job the ledger and the files that `fork` would write."""
     ledger, state = LedgerReader.decode(parent.ledger.reported), parent.referee.state_at(at)
     last = {at - 1: rows_of(ledger.entries)[at - 1]} if parent.habits.has_callback else {}
     history = [*shared_entries(ledger.before(at)), Fork("parent", at, (), 1.0, metrics=last)]
     job.ids = parent.ids
     if not job.start.settings.stateless:
+        first = parent.referee.state_at(0)
+        history.insert(-1, Checkpoint(0, checksum(first), 1.0, ledger.state(0)))
         history.append(Checkpoint(at, checksum(state), 1.0, ledger.state(at)))
-        job.referee.saved.add((at, checksum(state)))
-        for home in job.homes.values():
-            home.files[at, checksum(state)] = state.view("uint8").copy()
+        for step, each in (0, first), (at, state):
+            job.referee.saved.add((step, checksum(each)))
+            for home in job.homes.values():
+                home.files[step, checksum(each)] = each.view("uint8").copy()
     history.append(Halt(Exit.STOPPED, "forked", (), 1.0))
     job.referee.inherit(parent.referee, at)
     for index, entry in enumerate(history):
