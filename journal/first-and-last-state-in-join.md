@@ -3,6 +3,8 @@
 **Problem.** [Restoring when the loop begins](restoring-when-the-loop-begins.md) left two wrong answers, each with a failing test:
 [a whole number from other first weights](bugs/other-first-weights-in-a-number.md), and [an export after a skipped loop](bugs/skipped-loop-exports-first-weights.md).
 
+[A later decision](skipping-the-loop.md) has replaced the second part, and gives forks the checkpoint of step 0.
+
 ## A worker that has built another first state
 
 It asks its agent for the checkpoint of step 0, and loads that in `join`. The agent reads its own disk or the shared folder, or else asks the view's machines in turn

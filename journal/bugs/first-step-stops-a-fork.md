@@ -1,6 +1,6 @@
-# A fork stops a correct program that notes `job.first_step`
+# A fork stopped a correct program that notes `job.first_step` (fixed)
 
-**Open.** It was found by following up two tests that had been made to promise less. Both cases pass at efea05b5.
+**Found by** following up two tests that had been made to promise less. Both cases pass at efea05b5.
 
 **How it shows.** The program has `start = job.first_step` between `join` and its loop.
 
@@ -9,6 +9,6 @@
 | Has first weights with no seed | 2, naming `start` | A fork lacks the checkpoint of step 0, so every plain value of that code is compared with the parent's |
 | Has no step left | 1 | The read loads the last state, so the loop must go back a step, and a fork cannot replay its parent's |
 
-Neither gives a wrong result. Letting a fork keep its parent's checkpoint of step 0 should mend the first, and was not tried.
+**Fix.** A fork [keeps its parent's checkpoint of step 0](../skipping-the-loop.md), and the read no longer loads anything. A fork that an earlier release made still lacks that checkpoint.
 
 **Test.** `tests/interface/test_first_step_in_forks.py`.

@@ -1,4 +1,4 @@
-# A program that skips its loop wrote the first weights over its export (fixed in part)
+# A program that skips its loop wrote the first weights over its export (fixed, with a limit)
 
 **Found by** running scripts in the style of 0.4.0's manual against [the later restore](../restoring-when-the-loop-begins.md). No release has it.
 
@@ -7,14 +7,9 @@ export had 0 for 12. The job then exited 2, but the file was gone.
 
 **Cause.** The refusal of a program that never asks for a step comes at the program's end.
 
-**Fix.** With no step left, a read of `job.first_step` or `job.restarted` [loads the last state](../first-and-last-state-in-join.md).
+**Fix.** The program is [stopped where it can no longer reach its loop](../skipping-the-loop.md). With no step left it starts again with the last state, and otherwise the job exits 2.
+A first fix loaded the last state at a read of `job.first_step`. It missed a skip on a file, and any skip with steps left.
 
-**What is left.** A program that skips a finished job's loop on a file or an argument alone still exports the first weights, and exits 2. That worked in 0.4.0, and is not impossible:
-the decision names a way, which is not built.
+**What is left.** A skip that the source does not show beforehand is found only afterwards. The decision shows why, and the manual states it. The second start has [a bug of its own](skipped-loop-has-one-state.md).
 
-A resumed program that skips its loop *while steps are left* runs on with the first state, and exits 2 at its end. Under 0.4.0 it had
-half-trained weights, and could not end the job either. Take two programs that both begin with `if job.restarted: save(w)`. One then exits, and the other goes on to its loop.
-The first should save the restored weights and the second the first ones, but up to the end of `save` they do the same. Only a run with the wrong state could tell them apart, and
-each fault of every job would pay for that second start. Likewise, only the loop restores data from outside `state`, since its variables may not exist before.
-
-**Tests.** `tests/interface/test_no_step_left.py`. Two are expected to fail.
+**Tests.** `tests/interface/test_no_step_left.py` and `tests/worker/test_skip_watch.py`.
