@@ -280,10 +280,9 @@ UNSEEN = {
         "count = os.lseek(file, 1, os.SEEK_CUR)",
     ),
 }
-OPEN = pytest.mark.xfail(strict=True, reason="unseen-data-lost-at-resume")
 
 
-@pytest.mark.parametrize("place", ["a queue", "a file", pytest.param("a descriptor", marks=OPEN)])
+@pytest.mark.parametrize("place", UNSEEN)
 def test_data_that_c_code_holds_is_kept(shell, place):
     before, counts = UNSEEN[place]
     write(shell, before=before, loop=f"{counts}\nif count == 10: state['w'] += 100")

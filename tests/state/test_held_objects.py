@@ -9,6 +9,7 @@ from tests.state.test_restored_data import program  # noqa: F401
 
 WORDS = "import tokenizers as t; x = t.Tokenizer(t.models.WordLevel({'a': 0}, 'a'))\n"
 FAST = WORDS + "import transformers; x = transformers.PreTrainedTokenizerFast(tokenizer_object=x)"
+PARSER = "import configparser; x = configparser.ConfigParser(); x.read_dict({'a': {'k': 1}})"
 # What it needs, how a process begins, what a pass does once, and where that shows.
 CHANGES = {
     "a list in it": (
@@ -37,6 +38,14 @@ CHANGES = {
         FAST,
         "x.add_special_tokens({'additional_special_tokens': ['<x>'], 'pad_token': '<p>'})",
         "x('<x>').input_ids, x.all_special_tokens, x.pad_token_id",
+    ),
+    "an option": ("configparser", PARSER, "x.set('a', 'k', '2')", "x.getint('a', 'k')"),
+    "a section": ("configparser", PARSER, "x['b'] = {'k': 2}", "[dict(k) for k in x.values()]"),
+    "an item alone": (
+        "configparser",
+        f"def f(): {PARSER}; return x\ny = f()",
+        "y['a']['k'] = '2'",
+        "y['a']['k']",
     ),
     "a module's dict": (
         "heapq",

@@ -156,3 +156,61 @@ def test_a_call_at_the_start_of_each_epoch_is_named(program):
 def test_a_call_in_each_pass_of_an_epoch_is_not(program):
     program.write(C, "c.srand(epoch)", EPOCHS.format("print(epoch)"), "steps = job.steps()")
     assert program.run(program.run(), 3).carried.lost == {}
+
+
+ROWS = """
+import sqlite3
+db = sqlite3.connect(':memory:', check_same_thread=False); db.execute('create table t (k)')
+db.executemany('insert into t values (?)', zip(range(99)))
+ALL = 'select k from t'
+x = db.execute(ALL)
+"""
+FILE = "import os, mmap; pathlib.Path('f').write_text('a\\n' * 99)\n"
+READER = "class Rows:\n  def take(self): return self.x.fetchone()\nrows = Rows(); rows.x = x"
+MOVED = {
+    "fetchone": (ROWS, "x.fetchone()"),
+    "fetchmany": (ROWS, "x.fetchmany(2)"),
+    "next": (ROWS, "next(x)"),
+    "a for": (ROWS, "for row in x: break"),
+    "islice": (ROWS, "list(itertools.islice(x, 2))"),
+    "a generator": (ROWS + "rows = (row for row in x)", "next(rows)"),
+    "a wrapper": (ROWS + "x = enumerate(x)", "next(x)"),
+    "a method": (ROWS + READER, "rows.take()"),
+    "an argument": (ROWS + "def take(x): return x.fetchone()", "take(x)"),
+    "a query in one pass": (ROWS, "if n == 1: x.execute(ALL)\nx.fetchone()"),
+    "a cursor of one pass": (ROWS + "x = None", "if x is None: x = db.execute(ALL)\nx.fetchone()"),
+    "a text that is written too": (FILE + "x = open('f', 'r+')", "x.readline()"),
+    "a file that is written too": (FILE + "x = open('f', 'r+b')", "x.read(1)"),
+    "such a descriptor": (FILE + "x = os.open('f', os.O_RDWR)", "os.read(x, 1)"),
+    "a mapping": (FILE + "x = mmap.mmap(-1, 99)", "x.read(1)"),
+}
+
+
+@pytest.mark.filterwarnings("ignore::ResourceWarning")
+@pytest.mark.parametrize("case", MOVED)
+def test_a_place_that_cannot_be_saved_is_named_as_lost(program, case):
+    program.write(*MOVED[case])
+    lost = program.run(program.run(), 3).carried.lost
+    assert lost.keys() & {"the place in `x`", "the place in `self.x`"}
+
+
+PLACED = {
+    "a query in each pass": (ROWS, "x.execute(ALL)\nif n: see(n, x.fetchone(), next(x))"),
+    "a chained query": (ROWS, "see(n, x.execute(ALL).fetchone())"),
+    "a cursor of each pass": (ROWS, "y = db.execute(ALL); see(n, y.fetchall())"),
+    "a caller's query": (ROWS + "def f(y): return y.fetchone()", "x.execute(ALL); see(n, f(x))"),
+    "inserts": (ROWS, "x.execute('insert into t values (1)'); db.commit(); see(n)"),
+    "before the loop": (ROWS + "first = x.fetchone()", "see(n, first)"),
+    "a seek": (FILE + "x = open('f', 'r+b')", "x.seek(n); see(x.read(1))"),
+    "a descriptor's seek": (
+        FILE + "x = os.open('f', os.O_RDWR)",
+        "os.lseek(x, n, os.SEEK_SET); see(os.read(x, 1))",
+    ),
+    "a log": (FILE + "x = open('f', 'w+')", "x.write('a'); see(n)"),
+}
+
+
+@pytest.mark.filterwarnings("ignore::ResourceWarning")
+@pytest.mark.parametrize("case", PLACED)
+def test_a_place_that_each_pass_sets_or_none_reads_resumes(program, case):
+    program.write(*PLACED[case]).assert_resumes()

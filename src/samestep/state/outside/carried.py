@@ -166,7 +166,7 @@ class Carried:
         sampler = Sampler(saved)
         search = Search(self._census, sampler, self._modules, whole=whole)
         search.run(roots, covered, in_full)
-        self._effects.look(search, stack_of(roots))
+        self._effects.look(search, stack_of(roots), has_run=self._of_passes is None)
         search.unsaved |= self._effects.names
         links = {each.label: each for each in self._links.find(roots, saved)}
         search.changes = [*links.values(), *(x for x in search.changes if x.label not in links)]

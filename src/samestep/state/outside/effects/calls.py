@@ -78,7 +78,7 @@ class Calls:
                     found.add(f"{ast.unparse(called)}()")
         return min(found, default="")
 
-    def value_of(self, node: ast.AST) -> Any:
+    def _value_of(self, node: ast.AST) -> Any:
         """What a variable holds now, or None."""
         name, (owner, _) = last_word(node), self._source.place_of(node)
         scopes = [owner] if owner else self._source.around(node)
@@ -88,15 +88,15 @@ class Calls:
     def _sets_a_library(self, node: ast.AST) -> bool:
         match node:
             case ast.Attribute(owner, _, ast.Store()) | ast.Subscript(owner, _, ast.Store()):
-                names = (x.name for x in self._of(owner) if type(x) is Library)
+                names = (x.name for x in self.meanings(owner) if type(x) is Library)
                 return any("()" not in x and not may_be_assigned(x) for x in names)
         return False
 
     def _called_by(self, node: ast.AST) -> Iterator[tuple[ast.expr, Meaning | None]]:
         if type(node) is not ast.Call:
             return
-        yield from ((node.func, each) for each in self._of(node.func) or (None,))
-        for value in (x.value for x in self._of(node.func) if type(x) is Own):
+        yield from ((node.func, each) for each in self.meanings(node.func) or (None,))
+        for value in (x.value for x in self.meanings(node.func) if type(x) is Own):
             methods = (x for name in _UNNAMED for x in self._attribute(Own(value), name))
             is_class = is_a(value, type)
             yield from (
@@ -104,9 +104,9 @@ class Calls:
             )
         if last_word(node.func) in (*_TAKE_A_FUNCTION, "setattr"):
             for given in (*node.args[:1], *(x.value for x in node.keywords if x.arg == "target")):
-                yield from ((given, each) for each in self._of(given))
+                yield from ((given, each) for each in self.meanings(given))
 
-    def _of(self, node: ast.AST) -> list[Meaning]:
+    def meanings(self, node: ast.AST) -> list[Meaning]:
         if node not in self._meanings:
             self._meanings[node] = []  # A name may be given what is computed from it.
             found = {id(x.value) if type(x) is Own else x: x for x in self._find(node)}
@@ -114,7 +114,7 @@ class Calls:
         return self._meanings[node]
 
     def _of_all(self, nodes: Iterable[ast.AST]) -> list[Meaning]:
-        return [each for node in nodes for each in self._of(node)]
+        return [each for node in nodes for each in self.meanings(node)]
 
     def _given(self, word: str) -> list[Meaning]:
         return self._of_all(self._source.given.get((None, word), ()))
@@ -123,7 +123,7 @@ class Calls:
         match node:
             case ast.Name(name):
                 given = self._source.given.get(self._source.place_of(node), ())
-                if (value := self.value_of(node)) is not None:
+                if (value := self._value_of(node)) is not None:
                     return self._of_value(value)
                 if name == "self":
                     return self._instances(node)
@@ -131,14 +131,14 @@ class Calls:
                     return [Library(name) if name in ("eval", "exec", "__import__") else _DATA]
                 return self._of_all(given)
             case ast.Attribute(owner, name):
-                found = [x for each in self._of(owner) for x in self._attribute(each, name)]
+                found = [x for each in self.meanings(owner) for x in self._attribute(each, name)]
                 return found or self._given(name)
             case ast.Call(ast.Name("getattr"), [owner, key, *_]):
                 name = str(key.value) if type(key) is ast.Constant else "set"
-                return [x for each in self._of(owner) for x in self._attribute(each, name)]
+                return [x for each in self.meanings(owner) for x in self._attribute(each, name)]
             case ast.Call(function, values):
-                found = [x for each in self._of(function) for x in self._result(each)]
-                if any(each is _DATA for each in self._of(function)):  # As `next` or `pop` is.
+                found = [x for each in self.meanings(function) for x in self._result(each)]
+                if any(each is _DATA for each in self.meanings(function)):  # As `next` or `pop` is.
                     sources = [function.value] if type(function) is ast.Attribute else values
                     found += (x for each in sources for x in self._items(each))
                 return found
@@ -178,7 +178,7 @@ class Calls:
     def _items(self, node: ast.AST) -> list[Meaning]:
         """Of a container, with those that the source gave it and that it has lost since."""
         found: list[Meaning] = []
-        for each in self._of(node):
+        for each in self.meanings(node):
             if type(each) is Own and is_a(each.value, BASES):
                 found += (x for item in Items(each.value).ends() for x in self._of_value(item))
                 found += self._of_all(self._source.given.get(self._source.place_of(node), ()))
@@ -192,7 +192,7 @@ class Calls:
         if isinstance(called, Own):
             return [] if is_a(called.value, type) else [_DATA]
         if isinstance(called, ast.Lambda):
-            return self._of(called.body)
+            return self.meanings(called.body)
         return self._given(f"{getattr(called, 'name', '')}()")
 
     def _attribute(self, owner: Meaning, name: str) -> list[Meaning]:

@@ -13,10 +13,11 @@ from collections.abc import Iterator, Mapping
 from types import CodeType, FrameType
 from typing import Any
 
-from samestep.core.carried import EFFECT, listed
+from samestep.core.carried import EFFECT, PLACE_IN, listed
 from samestep.state.outside.changes import Change, Search
 from samestep.state.outside.effects.calls import Calls
 from samestep.state.outside.effects.loop import Loop
+from samestep.state.outside.effects.places import lost_places
 from samestep.state.outside.effects.source import Source, variable
 from samestep.state.outside.kinds import attributes_of
 from samestep.state.outside.parts.held import Named
@@ -38,15 +39,16 @@ class LostEffects:
         self._source = Source({})
         self._judged: set[tuple[str, str]] = set()
         self._waits: set[tuple[tuple[CodeType, int], ...]] = set()
-        self._loop = Loop()
+        self._loop, self._knows_places = Loop(), False
 
-    def look(self, search: Search, stack: Stack) -> None:
+    def look(self, search: Search, stack: Stack, *, has_run: bool) -> None:
+        """`has_run` says whether a pass has begun."""
         wait = tuple((each.f_code, each.f_lineno) for each in stack.frames)
         if not self.has_left and wait not in self._waits:
             self._waits.add(wait)
-            self._judged.clear()
+            self._judged, self._knows_places = set(), False
         changes = {(x.name, x.key): x for x in search.changes if not x.is_quiet}
-        if changes.keys() <= self._judged:
+        if changes.keys() <= self._judged and self._knows_places == has_run:
             return
         scopes = self._read(stack.frames)
         for each in self._waits:
@@ -57,7 +59,10 @@ class LostEffects:
             places = self._places(change, search.owners[change.path][0], scopes)
             if call := calls.first_unseen(self._decided_by(places, change.name)):
                 self.names.add(f"{EFFECT}`{call[-_LONGEST:]}` behind {listed([change.name])}")
-        self._judged = set(changes)
+        if has_run and not self._knows_places:
+            moved = lost_places(self._source, self._loop, calls)
+            self.names.update(f"{PLACE_IN}`{each[-_LONGEST:]}`" for each in moved)
+        self._judged, self._knows_places = set(changes), has_run
 
     def _decided_by(self, places: set[Place], name: str) -> Iterator[ast.AST]:
         source, loop = self._source, self._loop
@@ -92,7 +97,7 @@ class LostEffects:
                 held = scopes.get(self._source.scope_of(node), {})
                 if type(node) is ast.Name and type(held.get(node.id)) in (int, float, bool, str):
                     words.add(node.id)
-        elif change.name.startswith("the place in "):
+        elif change.name.startswith(PLACE_IN):
             words.update(re.findall(r"\w+", change.name.partition("`for")[2]))
         else:
             words.add(re.sub(r"\[.*?\]", "", change.name).rpartition(".")[2])

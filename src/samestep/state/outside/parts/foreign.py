@@ -37,7 +37,8 @@ class Iterator(Kind):
     """
 
     def read(self, value: Any, saved: Saved) -> Parts:
-        if iterators.wraps_the_loop(value):
+        # The numbers in a database's cursor are not its place. See `effects/places.py`.
+        if iterators.wraps_the_loop(value) or type(value).__module__ == "sqlite3":
             return Parts()
         return Parts({YIELD: (_batches_taken(value), _counts(value))})
 

@@ -9,13 +9,14 @@ import fcntl
 import os
 import stat
 import weakref
-from collections.abc import Iterator
+from collections.abc import Iterator, MutableMapping
 from contextlib import suppress
 from enum import Enum
+from functools import partial
 from inspect import getattr_static, isroutine
 from itertools import islice, pairwise
 from re import Pattern
-from types import BuiltinFunctionType, FunctionType, MethodDescriptorType, ModuleType
+from types import BuiltinFunctionType, FunctionType, MethodDescriptorType, MethodType, ModuleType
 from typing import Any
 
 from samestep.state.outside.encoding import is_resource, native_base
@@ -62,7 +63,7 @@ class Table(Named):
 
 
 class Descriptor(Named):
-    """As with any file, one that can be written to is the program's own affair."""
+    """One that can be written to is not moved, since the new process may have emptied its file."""
 
     def read(self, value: Stack, saved: Saved) -> Parts:
         number = self.find(value)
@@ -138,6 +139,8 @@ def _candidates(
                     yield Table, name[: at + 1], item
             elif _is_object(owner) and isroutine(getattr_static(type(owner), name[at], None)):
                 yield Object, name[:at], owner
+        if is_a(last := _along(scope, name)[-1], MutableMapping) and _is_object(last):
+            yield Object, name, last  # Setting an item names no method.
 
 
 def _along(scope: dict[str, Any], name: Dotted) -> list[Any]:
@@ -162,10 +165,19 @@ def _members(owner: Any) -> Iterator[tuple[str, Any]]:
 
 
 def _is_read(number: Any) -> bool:
+    return _mode_of(number) == os.O_RDONLY
+
+
+def is_also_written(number: Any) -> bool:
+    return _mode_of(number) == os.O_RDWR
+
+
+def _mode_of(number: Any) -> int | None:
+    """Of a descriptor of a file."""
     with suppress(OSError, OverflowError):
         if type(number) is int and stat.S_ISREG(os.fstat(number).st_mode):
-            return fcntl.fcntl(number, fcntl.F_GETFL) & os.O_ACCMODE == os.O_RDONLY
-    return False
+            return fcntl.fcntl(number, fcntl.F_GETFL) & os.O_ACCMODE
+    return None
 
 
 def _has_native_state(value: Any) -> bool:
@@ -197,6 +209,10 @@ def _is_all_data(value: Any) -> bool:
         seen.add(id(each))
         if is_a(each, BASES):
             todo += Items(each).ends()
+        elif type(each) is partial:
+            todo += each.func, each.args, each.keywords
+        elif type(each) is MethodType:
+            todo.append(each.__self__)
         elif _is_object(each):
             try:
                 todo += _contents(each).values()
