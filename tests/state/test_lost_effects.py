@@ -51,6 +51,14 @@ LOST = {
     "getattr": ("x = 0", "if not x: getattr(c, 'srand')(7); x = 1"),
     "map": ("x = 0", "if not x: list(map(c.srand, [7])); x = 1"),
     "a late import": ("x = 0", "if not x:\n  import locale as k; k.setlocale(k.LC_TIME); x = 1"),
+    "a library's plain object": (
+        "x = 0; y = type('Y', (), {'__module__': 'y', 'on': eval('lambda y: 0', {})})()",
+        "if not x: y.on(); x = 1",
+    ),
+    "a local partial": (
+        "x = 0\ndef f(k):\n  g = functools.partial(c.srand, 7)\n  if not k: g()",
+        "f(x); x = 1",
+    ),
     "a method": (ONCE, "x.seed()"),
     "a property": (ONCE, "if x.is_due: c.srand(7); x.done = True"),
     "a called object": (ONCE, "if x(): c.srand(7)"),
@@ -82,6 +90,16 @@ def test_a_setting_of_jax_is_named(program, config):
     inside = f"if not x: {config}.update('jax_enable_x64', False); x = True"
     run = program.write("import jax; from jax import config; x = False", inside).run()
     assert run.carried.unsaved == (f"the effect of `{config}.update()` behind `x`",)
+
+
+def test_so_it_is_with_no_flag(program):
+    config = pytest.importorskip("jax").config
+    before = "import jax; jax.config.update('jax_enable_x64', False)"
+    try:
+        run = program.write(before, "if n == 1: jax.config.update('jax_enable_x64', True)").run()
+    finally:
+        config.update("jax_enable_x64", False)
+    assert run.carried.unsaved == ("jax.config.jax_enable_x64",)
 
 
 def test_an_assignment_in_another_file_is_named(program, tmp_path, monkeypatch):

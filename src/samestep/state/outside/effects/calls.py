@@ -47,7 +47,7 @@ _DATA = Own(None)
 
 
 class Calls:
-    """`variables` has those of each module and running function. `held` are ids, of `held.py`."""
+    """`variables` has those of each module and running function. `held` are ids of seen objects."""
 
     def __init__(
         self,
@@ -98,10 +98,8 @@ class Calls:
         yield from ((node.func, each) for each in self.meanings(node.func) or (None,))
         for value in (x.value for x in self.meanings(node.func) if type(x) is Own):
             methods = (x for name in _UNNAMED for x in self._attribute(Own(value), name))
-            is_class = is_a(value, type)
-            yield from (
-                (node.func, x) for x in methods if is_class or getattr(x, "name", "") != "__init__"
-            )
+            own = (x for x in methods if isinstance(x, FUNCTIONS))
+            yield from ((node.func, x) for x in own if is_a(value, type) or x.name != "__init__")
         if last_word(node.func) in (*_TAKE_A_FUNCTION, "setattr"):
             for given in (*node.args[:1], *(x.value for x in node.keywords if x.arg == "target")):
                 yield from ((given, each) for each in self.meanings(given))
@@ -136,6 +134,8 @@ class Calls:
             case ast.Call(ast.Name("getattr"), [owner, key, *_]):
                 name = str(key.value) if type(key) is ast.Constant else "set"
                 return [x for each in self.meanings(owner) for x in self._attribute(each, name)]
+            case ast.Call(function, [inner, *_]) if last_word(function) == "partial":
+                return self.meanings(inner)
             case ast.Call(function, values):
                 found = [x for each in self.meanings(function) for x in self._result(each)]
                 if any(each is _DATA for each in self.meanings(function)):  # As `next` or `pop` is.

@@ -16,6 +16,7 @@ _OUTPUT = re.compile(
 # A checkpoint has what they change, or each pass begins it afresh.
 _KEPT = re.compile(
     r"(samestep|bisect|collections|heapq|queue|random|numpy\.random|os\.(environ|_Environ))\b"
+    r"|torch\.nn\.(functional|init|utils)\."
     r"|(numpy|sys|torch)\b.*\.(seterr|setrecursionlimit|manual_seed(_all)?|enable_\w+_sdp"
     r"|use_deterministic_algorithms"
     r"|set_(default_dtype|grad_enabled|num_threads|float32_matmul_precision))$"
@@ -25,7 +26,7 @@ _COMPUTING = re.compile(
     r"(accelerate|contextlib|copy|dataclasses|datetime|decimal|einops|flax|fractions|functools|gc"
     r"|genericpath|glob|hashlib|itertools|jax|jaxlib|math|numpy|operator|optax|os|pandas|peft|posix"
     r"|posixpath|psutil|(pytorch_)?lightning|re|resource|scipy|sklearn|statistics|string|struct|sys"
-    r"|textwrap|time|tokenizers|torch|torchmetrics|torchvision|transformers|types)\b"
+    r"|textwrap|time|tokenizers|torch|torchmetrics|torchvision|transformers|types|configparser)\b"
 )
 _SETTING = re.compile(r"_*(set(?!\w+1d)|enable|disable|register|update|use_)|\w*_set_")
 _WRITES = re.compile(

@@ -16,8 +16,9 @@ from typing import Any
 from samestep.core.carried import EFFECT, PLACE_IN, listed
 from samestep.state.outside.changes import Change, Search
 from samestep.state.outside.effects.calls import Calls
+from samestep.state.outside.effects.libraries import is_harmless
 from samestep.state.outside.effects.loop import Loop
-from samestep.state.outside.effects.places import lost_places
+from samestep.state.outside.effects.places import MAY_HAVE_PLACES, lost_places
 from samestep.state.outside.effects.source import Source, variable
 from samestep.state.outside.kinds import attributes_of
 from samestep.state.outside.parts.held import Named
@@ -50,11 +51,18 @@ class LostEffects:
         changes = {(x.name, x.key): x for x in search.changes if not x.is_quiet}
         if changes.keys() <= self._judged and self._knows_places == has_run:
             return
-        scopes = self._read(stack.frames)
+        files = _own_files(stack.frames)
+        texts = {x: "".join(linecache.getlines(x, files[x])) for x in files}
+        if has_run and not any(map(MAY_HAVE_PLACES.search, texts.values())):
+            self._knows_places = True
+            if not changes:  # A large program takes seconds to parse.
+                return
+        if not texts.keys() <= self._source.scopes.keys():
+            self._source = Source(texts)
+        scopes = self._variables(files, stack.frames)
         for each in self._waits:
             self._loop.add(self._source, each)
-        held = {id(each.find(stack)) for each in self._held.values()}
-        calls = Calls(self._source, self._loop, scopes, held)
+        calls = Calls(self._source, self._loop, scopes, set(self._seen(search, stack)))
         for change in (changes[key] for key in changes.keys() - self._judged):
             places = self._places(change, search.owners[change.path][0], scopes)
             if call := calls.first_unseen(self._decided_by(places, change.name)):
@@ -63,6 +71,14 @@ class LostEffects:
             moved = lost_places(self._source, self._loop, calls)
             self.names.update(f"{PLACE_IN}`{each[-_LONGEST:]}`" for each in moved)
         self._judged, self._knows_places = set(changes), has_run
+
+    def _seen(self, search: Search, stack: Stack) -> Iterator[int]:
+        """An unknown library's method that has not changed its object may have done anything."""
+        changed = {each.path[0] for each in search.changes}
+        for key, named in self._held.items():
+            value = named.find(stack)
+            if key in changed or is_harmless(f"{type(value).__module__}()", is_used=True):
+                yield id(value)
 
     def _decided_by(self, places: set[Place], name: str) -> Iterator[ast.AST]:
         source, loop = self._source, self._loop
@@ -73,14 +89,10 @@ class LostEffects:
             if not places.isdisjoint(map(source.place_of, nodes)):
                 yield stage
 
-    def _read(self, frames: list[FrameType]) -> dict[ast.AST, Mapping[str, Any]]:
-        """Reads the source, and returns the variables of each module and running function."""
-        modules = map(attributes_of, list(sys.modules.values()))
-        files = {x: each for each in modules if type(x := each.get("__file__")) is str}
-        files = {x: each for x, each in files.items() if x.endswith(".py") and is_own_file(x)}
-        files |= {each.f_code.co_filename: each.f_globals for each in frames}
-        if not files.keys() <= self._source.scopes.keys():
-            self._source = Source({x: "".join(linecache.getlines(x, files[x])) for x in files})
+    def _variables(
+        self, files: dict[str, dict[str, Any]], frames: list[FrameType]
+    ) -> dict[ast.AST, Mapping[str, Any]]:
+        """Those of each module and running function."""
         running = {
             x: variables(each) for each in frames for x in self._source.functions_at(each.f_code)
         }
@@ -110,3 +122,11 @@ class LostEffects:
             words |= more
             homes += self._source.generators
         return {place for x in words for place in ((None, x), *(variable(at, x) for at in homes))}
+
+
+def _own_files(frames: list[FrameType]) -> dict[str, dict[str, Any]]:
+    """Each with its globals."""
+    modules = map(attributes_of, list(sys.modules.values()))
+    files = {x: each for each in modules if type(x := each.get("__file__")) is str}
+    files = {x: each for x, each in files.items() if x.endswith(".py") and is_own_file(x)}
+    return files | {each.f_code.co_filename: each.f_globals for each in frames}

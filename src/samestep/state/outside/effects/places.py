@@ -16,6 +16,8 @@ from samestep.state.outside.kinds import is_a
 from samestep.state.outside.parts import iterators
 from samestep.state.outside.parts.held import is_also_written
 
+# A program that has such an object has one of these words.
+MAY_HAVE_PLACES = re.compile(r"fetch|execute|cursor|mmap|tempfile|os\.(read|lseek)|\+[bt]?['\"]")
 _READS = re.compile(r"fetch(one|many|all)|read(line|lines|into|_byte)?")
 _PLACES = "execute", "seek"
 _UNSAVED = re.compile(r"_io\.BufferedRandom|mmap\.|tempfile\.")

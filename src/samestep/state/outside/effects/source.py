@@ -14,6 +14,7 @@ from typing import NamedTuple
 from samestep.state.outside.relative import Place, nodes_of, scopes_in
 
 FUNCTIONS = ast.FunctionDef, ast.AsyncFunctionDef
+_SCOPES = *FUNCTIONS, ast.Module
 _EXITS = ast.Return, ast.Continue
 _UNNAMED = "__call__", "__bool__", "__contains__", "__len__", "__next__", "__getitem__"
 CALLED: Place = None, "()"  # What an object gives through such a method.
@@ -57,7 +58,9 @@ class Source:
             yield (node := self.parents[node])
 
     def scope_of(self, node: ast.AST) -> ast.AST:
-        return next(x for x in self.around(node) if isinstance(x, (*FUNCTIONS, ast.Module)))
+        while not isinstance(node := self.parents[node], _SCOPES):
+            pass
+        return node
 
     def functions_at(self, code: CodeType) -> list[ast.AST]:
         """The source of this code. One line may have several lambdas."""

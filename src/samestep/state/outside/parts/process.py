@@ -136,6 +136,7 @@ class Process(Frame):
     def _begin(self, stack: Stack, saved: Saved) -> None:
         _own_variables()
         self._first = _settings() | {_ENVIRON + name: x for name, x in os.environ.items()}
+        self._first |= _of_jax()
         for key, (owner, name) in _assigned(stack.frames):
             if kind_of(owner) or is_ours(owner) or is_scratch(owner) or saved.holds(owner):
                 continue
@@ -149,6 +150,9 @@ class Process(Frame):
         for key, (owner, name) in _assigned(stack.frames) if self._owners else ():
             if self._owners.get(key) == id(owner):
                 now[key] = _attribute(owner, name)
+        # None can be restored, since the arrays that depend on them are restored first.
+        of_jax = (k for k, x in _of_jax().items() if not _is_same(x, self._first.get(k, x)))
+        now |= dict.fromkeys(of_jax, UNREADABLE)
         first = {key: logging.NOTSET for key in now if key.startswith(_LOGGER)} | self._first
         return {key: x for key, x in now.items() if not _is_same(x, first.get(key, ABSENT))}
 
@@ -168,6 +172,11 @@ def _settings() -> dict[str, Any]:
             found[key] = setting.get()
     loggers = {"root": logging.root} | logging.root.manager.loggerDict
     return found | {_LOGGER + k: x.level for k, x in loggers.items() if hasattr(x, "level")}
+
+
+def _of_jax() -> dict[str, Any]:
+    config = attributes_of(sys.modules.get("jax")).get("config")
+    return {f"jax.config.{name}": x for name, x in config.values.items()} if config else {}
 
 
 @cache
