@@ -28,11 +28,11 @@ _COMPUTING = re.compile(
     r"|posixpath|psutil|(pytorch_)?lightning|re|resource|scipy|sklearn|statistics|string|struct|sys"
     r"|textwrap|time|tokenizers|torch|torchmetrics|torchvision|transformers|types|configparser)\b"
 )
-_SETTING = re.compile(r"_*(set(?!\w+1d)|enable|disable|register|update|use_)|\w*_set_")
+_SETTING = re.compile(r"_*(set(?!\w+1d)|enable|disable|register|update(?!_bn)|use_)|\w*_set_")
 _WRITES = re.compile(
     r"(save|log|print|write|dump|to_|wait|reset_peak|assert_)\w*|\w+_|backward|chdir|chmod|close"
     r"|collect|copyto|empty_cache|_?exit|flush|fsync|kill|link|lseek|makedirs|mkdir|readv?|remove"
-    r"|rename|replace|rmdir|sleep|symlink|synchronize|system|unlink|utime|block_until_ready"
+    r"|rename|replace|rmdir|sleep|symlink|synchronize|system|unlink|utime|block_until_ready|update_bn"
 )
 
 
