@@ -1,5 +1,8 @@
 """A flag is never restored without what the call behind it did. Output needs no restoring."""
 
+import sys
+import types
+
 import pytest
 
 from tests.state.test_restored_data import program  # noqa: F401
@@ -59,6 +62,13 @@ LOST = {
         "x = 0\ndef f(k):\n  g = functools.partial(c.srand, 7)\n  if not k: g()",
         "f(x); x = 1",
     ),
+    "a filter": ("import warnings; x = 0", "if not x: warnings.simplefilter('default'); x = 1"),
+    "a context": ("x = 0", "if not x: np.errstate(over='warn').__enter__(); x = 1"),
+    "an item": ("import mmap; y = mmap.mmap(-1, 9); x = 0", "if not x: y[0] = abs(1); x = 1"),
+    "a database in memory": (
+        "import sqlite3; db = sqlite3.connect(':memory:'); x = 0",
+        "if not x: db.execute('create table t (k)'); x = 1\nif n == 8: db.close()",
+    ),
     "a method": (ONCE, "x.seed()"),
     "a property": (ONCE, "if x.is_due: c.srand(7); x.done = True"),
     "a called object": (ONCE, "if x(): c.srand(7)"),
@@ -102,15 +112,16 @@ def test_so_it_is_with_no_flag(program):
     assert run.carried.unsaved == ("jax.config.jax_enable_x64",)
 
 
-def test_an_assignment_in_another_file_is_named(program, tmp_path, monkeypatch):
+@pytest.mark.parametrize("before", ["import switches\ndef f():", "def f(): import switches;"])
+def test_an_assignment_in_another_file_is_named(program, tmp_path, monkeypatch, before):
     (tmp_path / "switches.py").write_text("import heapq\ndef switch(): heapq.mode = 1")
     monkeypatch.setattr("heapq.mode", 0, raising=False)
     monkeypatch.syspath_prepend(tmp_path)
-    program.write("import switches; x = 0", "if not x: switches.switch(); x = 1")
+    program.write(f"{before} switches.switch()\nx = 0", "if not x: f(); x = 1")
     try:
         assert program.run().carried.unsaved == ("the effect of `heapq.mode =` behind `x`",)
     finally:
-        del __import__("sys").modules["switches"]
+        del sys.modules["switches"]
 
 
 TORCH = "import torch; model = state['model'] = torch.nn.Linear(2, 2)\n"
@@ -140,6 +151,9 @@ HARMLESS = {
         "os.makedirs(top); (top / 'b').write_text(''); shutil.rmtree(os.path.join('a'))",
     ),
     "NumPy": ("", "np.save('w', state['w']); state['log'].append(np.ones(2).sum())"),
+    "a record": ("@dataclasses.dataclass\nclass Row: k: int", "print(Row(n))"),
+    "Python's own": ("import typing, uuid", "print(typing.cast(str, uuid.uuid4().hex))"),
+    "in place": ("", "np.add.at(state['w'], 0, 1); np.add(1, 1, out=np.ones(()))"),
     "torch.save": (TORCH, "torch.save(copy.deepcopy(model.state_dict()), 'best')"),
     "torch's evaluation": (TORCH + EVALUATES, "print(evaluate(model))"),
     "torch's tensorboard": (BOARD, "log.add(n)"),
@@ -160,6 +174,14 @@ def test_output_and_arithmetic_behind_carried_data_resume(program, case):
 def test_a_call_that_each_pass_or_each_process_makes_resumes(program):
     before = C + "x = 0\ndef begin():\n  if not x: c.srand(1)\nbegin()\nif not x: c.srand(2)"
     program.write(before, "x += 1; c.srand(x); see(c.rand())").assert_resumes()
+
+
+def test_a_file_that_the_program_does_not_use_is_not_read(program, tmp_path, monkeypatch):
+    (file := tmp_path / "other.py").write_text(C + "f = lambda: x or c.srand(7)")
+    other = types.ModuleType("other")
+    other.__file__ = str(file)
+    monkeypatch.setitem(sys.modules, "other", other)
+    program.write("x = 0", "x += 1; see(x)").assert_resumes()
 
 
 EPOCHS = "epoch in range(5):\n  {}\n  for n in itertools.islice(steps, 2)"

@@ -47,14 +47,17 @@ _DATA = Own(None)
 
 
 class Calls:
-    """`variables` has those of each module and running function. `held` are ids of seen objects."""
+    """`variables` has those of each module and running function.
+
+    `held` has the ids of the libraries' objects that the search sees, and the names of such dicts.
+    """
 
     def __init__(
         self,
         source: Source,
         loop: Loop,
         variables: Mapping[ast.AST, Mapping[str, Any]],
-        held: Collection[int],
+        held: Collection[int | str],
     ) -> None:
         self._source, self._loop, self._variables, self._held = source, loop, variables, held
         self._meanings: dict[ast.AST, list[Meaning]] = {}
@@ -64,19 +67,21 @@ class Calls:
         seen, found = set(code), set[str]()
         todo = list(seen)
         for node in (x for each in todo for x in self._loop.walk(each)):
-            # `process.py` follows the assignments of the running code.
-            if self._sets_a_library(node) and self._loop.running.isdisjoint(
-                self._source.around(node)
-            ):
+            if self._sets_a_library(node):
                 found.add(f"{ast.unparse(node)} =")
             for called, meaning in self._called_by(node):
                 is_used = type(self._source.parents[node]) is not ast.Expr
                 if isinstance(meaning, ast.AST):
                     todo += {meaning} - seen
                     seen.add(meaning)
-                elif not _is_seen(meaning, called, is_used=is_used):
+                elif not _is_seen(meaning, called, is_used=is_used) or self._is_in_memory(meaning):
                     found.add(f"{ast.unparse(called)}()")
         return min(found, default="")
+
+    def _is_in_memory(self, meaning: Meaning | None) -> bool:
+        """What is written to such a database is no output."""
+        is_sqlite = isinstance(meaning, Library) and "sqlite3" in meaning.name
+        return is_sqlite and any(getattr(x, "value", 0) == ":memory:" for x in self._source.nodes)
 
     def _value_of(self, node: ast.AST) -> Any:
         """What a variable holds now, or None."""
@@ -86,11 +91,23 @@ class Calls:
         return next((each[name] for each in tables if name in each), None)
 
     def _sets_a_library(self, node: ast.AST) -> bool:
-        match node:
-            case ast.Attribute(owner, _, ast.Store()) | ast.Subscript(owner, _, ast.Store()):
-                names = (x.name for x in self.meanings(owner) if type(x) is Library)
-                return any("()" not in x and not may_be_assigned(x) for x in names)
-        return False
+        if not (isinstance(node, ast.Attribute | ast.Subscript) and type(node.ctx) is ast.Store):
+            return False
+        # `process.py` and `held.py` follow these in the running code.
+        is_followed = type(node) is ast.Attribute or ast.unparse(node.value) in self._held
+        if is_followed and not self._loop.running.isdisjoint(self._source.around(node)):
+            return False
+        names = [x.name for x in self.meanings(node.value) if type(x) is Library]
+        if all("()" in x or may_be_assigned(x) for x in names):
+            return False
+        # The search answers for a variable that a pass gives a new object.
+        first = next((x for x in ast.walk(node.value) if type(x) is ast.Name), node)
+        given = self._source.given.get(self._source.place_of(first), ())
+        return not any(type(each) is ast.Call and self._is_bound_in_a_pass(each) for each in given)
+
+    def _is_bound_in_a_pass(self, value: ast.AST) -> bool:
+        targets = getattr(self._source.parents[value], "targets", ())
+        return ast.Name in map(type, targets) and self._loop.may_run(value)
 
     def _called_by(self, node: ast.AST) -> Iterator[tuple[ast.expr, Meaning | None]]:
         if type(node) is not ast.Call:
@@ -224,7 +241,8 @@ class Calls:
         inner = attributes_of(value).get("__wrapped__")
         wrapped = [] if inner is None else self._of_value(inner)
         if kind is FunctionType and is_own_code(value):
-            return [*self._source.functions_at(value.__code__), *wrapped]
+            source: list[Meaning] = [*self._source.functions_at(value.__code__)]
+            return (source or [Library(f"{value.__module__}.{value.__name__}")]) + wrapped
         if is_a(value, (ModuleType, type, FunctionType, BuiltinFunctionType)):
             if kind is not BuiltinFunctionType and is_own_code(value):
                 return [Own(value)]
@@ -236,6 +254,8 @@ class Calls:
 
 
 def _is_seen(meaning: Library | Own | None, called: ast.expr, *, is_used: bool) -> bool:
+    if last_word(called) in ("__enter__", "enter_context"):  # It lasts beyond the pass.
+        return False
     if meaning is not None:
         return isinstance(meaning, Own) or is_harmless(meaning.name, is_used=is_used)
     # Nothing shows whose method it is, as with an argument that a library gives to a callback.

@@ -11,7 +11,8 @@ _OUTPUT = re.compile(
     r"|imageio|io|joblib|json|logging|loguru|lzma|matplotlib|mlflow|neptune|orbax|pathlib|pickle|PIL"
     r"|pprint|requests|rich|safetensors|seaborn|shutil|sqlite3|structlog|subprocess|sys\.std...|tarfile"
     r"|tempfile|tensorboardX?|threading|torch\.(profiler|utils\.tensorboard)|tqdm|traceback|trackio"
-    r"|urllib|wandb|warnings|yaml|zipfile|absl\.logging)\b"
+    r"|urllib|wandb|warnings\.warn|yaml|zipfile|absl\.logging"
+    r"|click|prometheus_client|termcolor|typer)\b"
 )
 # A checkpoint has what they change, or each pass begins it afresh.
 _KEPT = re.compile(
@@ -22,12 +23,22 @@ _KEPT = re.compile(
     r"|set_(default_dtype|grad_enabled|num_threads|float32_matmul_precision))$"
 )
 # They return their results, but some of their functions are settings.
-_COMPUTING = re.compile(
-    r"(accelerate|contextlib|copy|dataclasses|datetime|decimal|einops|flax|fractions|functools|gc"
-    r"|genericpath|glob|hashlib|itertools|jax|jaxlib|math|numpy|operator|optax|os|pandas|peft|posix"
-    r"|posixpath|psutil|(pytorch_)?lightning|re|resource|scipy|sklearn|statistics|string|struct|sys"
-    r"|textwrap|time|tokenizers|torch|torchmetrics|torchvision|transformers|types|configparser)\b"
-)
+_COMPUTING = sys.stdlib_module_names - {"ctypes", "importlib"} | {
+    *(
+        "accelerate",
+        "datasets",
+        "einops",
+        "evaluate",
+        "flax",
+        "jax",
+        "jaxlib",
+        "lightning",
+        "numpy",
+    ),
+    *("omegaconf", "optax", "pandas", "peft", "polars", "psutil", "pyarrow", "pytorch_lightning"),
+    *("scipy", "sklearn", "tabulate", "tiktoken", "tokenizers", "tomlkit", "torch", "torchaudio"),
+    *("torchmetrics", "torchvision", "transformers", "trl"),
+}
 _SETTING = re.compile(r"_*(set(?!\w+1d)|enable|disable|register|update(?!_bn)|use_)|\w*_set_")
 _WRITES = re.compile(
     r"(save|log|print|write|dump|to_|wait|reset_peak|assert_)\w*|\w+_|backward|chdir|chmod|close"
@@ -41,7 +52,9 @@ def is_harmless(name: str, *, is_used: bool) -> bool:
     name, word = name.lstrip("_"), name.rpartition(".")[2]
     if _OUTPUT.match(name) or _KEPT.match(name):
         return True
-    return bool(_COMPUTING.match(name)) and ("()" in name or only_computes(word, is_used=is_used))
+    package = re.split(r"\W", name)[0]
+    is_used |= package == "numpy"  # It may write into an argument, and the search sees that.
+    return package in _COMPUTING and ("()" in name or only_computes(word, is_used=is_used))
 
 
 def may_be_assigned(name: str) -> bool:

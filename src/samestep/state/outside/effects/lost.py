@@ -10,7 +10,7 @@ import linecache
 import re
 import sys
 from collections.abc import Iterator, Mapping
-from types import CodeType, FrameType
+from types import CodeType, FrameType, FunctionType, ModuleType
 from typing import Any
 
 from samestep.core.carried import EFFECT, PLACE_IN, listed
@@ -20,14 +20,15 @@ from samestep.state.outside.effects.libraries import is_harmless
 from samestep.state.outside.effects.loop import Loop
 from samestep.state.outside.effects.places import MAY_HAVE_PLACES, lost_places
 from samestep.state.outside.effects.source import Source, variable
-from samestep.state.outside.kinds import attributes_of
-from samestep.state.outside.parts.held import Named
+from samestep.state.outside.kinds import attributes_of, is_a
+from samestep.state.outside.parts.held import Named, Table
 from samestep.state.outside.parts.process import Stack
 from samestep.state.outside.parts.running import FOR, variables
 from samestep.state.outside.relative import Place
 from samestep.system.own_code import is_own_file
 
 _LONGEST = 80
+_IMPORT = re.compile(r"(?:from (\.*)([\w.]*) )?import (.*)")
 
 
 class LostEffects:
@@ -51,7 +52,7 @@ class LostEffects:
         changes = {(x.name, x.key): x for x in search.changes if not x.is_quiet}
         if changes.keys() <= self._judged and self._knows_places == has_run:
             return
-        files = _own_files(stack.frames)
+        files = _own_files(stack.frames, search)
         texts = {x: "".join(linecache.getlines(x, files[x])) for x in files}
         if has_run and not any(map(MAY_HAVE_PLACES.search, texts.values())):
             self._knows_places = True
@@ -72,11 +73,13 @@ class LostEffects:
             self.names.update(f"{PLACE_IN}`{each[-_LONGEST:]}`" for each in moved)
         self._judged, self._knows_places = set(changes), has_run
 
-    def _seen(self, search: Search, stack: Stack) -> Iterator[int]:
+    def _seen(self, search: Search, stack: Stack) -> Iterator[int | str]:
         """An unknown library's method that has not changed its object may have done anything."""
         changed = {each.path[0] for each in search.changes}
         for key, named in self._held.items():
             value = named.find(stack)
+            if type(named) is Table:
+                yield ".".join(named.name)
             if key in changed or is_harmless(f"{type(value).__module__}()", is_used=True):
                 yield id(value)
 
@@ -124,9 +127,38 @@ class LostEffects:
         return {place for x in words for place in ((None, x), *(variable(at, x) for at in homes))}
 
 
-def _own_files(frames: list[FrameType]) -> dict[str, dict[str, Any]]:
-    """Each with its globals."""
-    modules = map(attributes_of, list(sys.modules.values()))
-    files = {x: each for each in modules if type(x := each.get("__file__")) is str}
-    files = {x: each for x, each in files.items() if x.endswith(".py") and is_own_file(x)}
-    return files | {each.f_code.co_filename: each.f_globals for each in frames}
+def _own_files(frames: list[FrameType], search: Search) -> dict[str, dict[str, Any]]:
+    """Those to which the running code or the changed data leads, each with its globals.
+
+    A process may hold much else that counts as its own, as when a test runs the program.
+    """
+    files = {each.f_code.co_filename: each.f_globals for each in frames}
+    owners = [owner for owner, _ in search.owners.values()]
+    values = [*owners, *(x for each in frames for x in variables(each).values())]
+    todo = [*map(_home, values), *(x for each in files.items() for x in _imported(*each))]
+    for name in todo:
+        held = attributes_of(sys.modules.get(name)) if type(name) is str else {}
+        file = str(held.get("__file__"))
+        if file not in files and file.endswith(".py") and is_own_file(file):
+            files[file] = held
+            todo += _imported(file, held)
+    return files
+
+
+def _imported(file: str, values: dict[str, Any]) -> set[str]:
+    """A function's own imports show only in the text."""
+    found = set(map(_home, list(values.values())))
+    for dots, first, rest in _IMPORT.findall("".join(linecache.getlines(file, values))):
+        package = str(values.get("__package__")).rsplit(".", len(dots) - 1)[0] if dots else ""
+        top = f"{package}.{first}".strip(".")
+        found.update([top], (f"{top}.{each}".strip(".") for each in re.findall(r"[\w.]+", rest)))
+    return found
+
+
+def _home(value: Any) -> str:
+    """The name of a module, or of the one that defines this."""
+    if type(value) is dict or is_a(value, ModuleType):
+        name = (value if type(value) is dict else attributes_of(value)).get("__name__")
+    else:
+        name = value.__module__ if is_a(value, type | FunctionType) else type(value).__module__
+    return name if type(name) is str else ""
