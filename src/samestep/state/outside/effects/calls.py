@@ -6,6 +6,7 @@ A name stands for what it holds now. If it holds nothing, for all that the sourc
 import ast
 import builtins
 import io
+import sys
 from collections import defaultdict, deque
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from functools import cached_property, partial
@@ -164,6 +165,8 @@ class Calls:
             case ast.alias(name, other):
                 module = getattr(self._source.parents[node], "module", None)
                 whole = f"{module}.{name}" if module else name if other else name.partition(".")[0]
+                if whole in sys.modules:
+                    return self._of_value(sys.modules[whole])
                 own = self._source.given.get((None, name), ())
                 return [x for x in own if isinstance(x, FUNCTIONS)] or [Library(whole)]
             case ast.Lambda() | ast.FunctionDef() | ast.AsyncFunctionDef():
@@ -217,11 +220,13 @@ class Calls:
             return [owner if "()" in owner.name else Library(f"{owner.name}.{name}")]
         if not isinstance(owner, Own):
             return []
+        if owner.value is None:
+            return [_DATA] if owner is _DATA else []
         held = attributes_of(owner.value)
         layers = held["_modules"] if is_a(held.get("_modules"), dict) else {}
         value = getattr_static(owner.value, name, layers.get(name))
-        if value is None:
-            return [_DATA] if owner is _DATA else []
+        if value is None or name == "__new__":
+            return []
         found = self._of_value(value)
         # The search sees what a library's method does to such a value.
         is_method = name not in held and hasattr(type(value), "__get__")

@@ -4,6 +4,7 @@ Any other call may. So a name that is missing here costs a refusal, and never a 
 """
 
 import re
+import sys
 
 # They send things out of the process.
 _OUTPUT = re.compile(

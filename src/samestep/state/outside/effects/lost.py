@@ -59,7 +59,7 @@ class LostEffects:
             if not changes:  # A large program takes seconds to parse.
                 return
         if not texts.keys() <= self._source.scopes.keys():
-            self._source = Source(texts)
+            self._source = Source(self._source.texts | texts)
         scopes = self._variables(files, stack.frames)
         for each in self._waits:
             self._loop.add(self._source, each)

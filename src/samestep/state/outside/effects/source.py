@@ -27,6 +27,7 @@ class Guard(NamedTuple):
 
 class Source:
     def __init__(self, texts: Mapping[str, str]) -> None:
+        self.texts = dict(texts)
         self.scopes = {file: scopes_in(text) for file, text in texts.items()}
         self.nodes = [node for each in self.scopes.values() for node in ast.walk(each[0])]
         self.parents = {x: node for node in self.nodes for x in ast.iter_child_nodes(node)}
