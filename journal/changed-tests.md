@@ -413,3 +413,10 @@ Only `test_an_added_machine_has_the_data_that_its_step_function_reads` failed. I
 | The logger's values in `test_manual.py` are read by their length | As strict: the same ten numbers in their order. Only read |
 | The outside check lets a pool with keepers replay | Sound. Only the new `--keepers` runs are excused, and they must end with the right data. Only read |
 | `running` begins empty in `test_data_path.py`, and seven renewed seeds | No assertion changed. Only read |
+
+## Lost effects are refused
+
+| Test | Change |
+| --- | --- |
+| `test_an_object_that_comes_to_hold_more_than_data_is_named_at_a_resume` | It pinned a line in the log and no loss. It is now `..._is_lost`, asks for the refusal, and has three cases |
+| `test_a_c_librarys_own_memory_survives_a_resume`, and the descriptor in `test_data_that_c_code_holds_is_kept` | They are no longer expected to fail. The first has a twin with no flag, which is |

@@ -120,3 +120,45 @@ A pass that changes such an object now costs each new worker a replay from a che
 | A descriptor that is open for writing too | Yes, but a seek in a log that the new process has emptied would leave a hole. Its test is still expected to fail |
 
 **Tests.** `tests/state/test_held_objects.py` and `tests/interface/test_data_in_libraries.py`.
+
+## What the source shows
+
+**Verdict: the flag, the cursor, the descriptor and the object that outgrows a checkpoint are now data that cannot be saved.** A short job replays, and a long one is refused by name.
+A `ConfigParser` is restored. What a call leaves with no carried data in front of it is still lost.
+
+**The flag.** `outside/effects/` reads the program's source. It follows each changed name through assignments, arguments and results to the conditions that it sways, and from
+those through the program's functions to the calls of libraries. A loop of epochs counts as a condition. Each call is unsaved unless `libraries.py` knows it as output or arithmetic.
+
+| Way | Verdict |
+| --- | --- |
+| Refuse each flag, as 0.4.0 did | It stops `if loss < best: best = loss; torch.save(...)` |
+| See whether the branch wrote to a file | Not built. A branch may print and also switch, and so may one call. TensorBoard and wandb write from another thread. And Python 3.11 can watch calls only with the one profile hook, which slows each pass |
+| Leave the flag unrestored | Not built. The call would then come at another step, and `srand` would begin its stream again |
+| Read the source, with a list of harmless packages | Chosen. A package that the list lacks costs a refusal, and the user can mark a function |
+
+The usual remedy, to move the data into `state`, would here turn a refusal into a wrong result. So these messages have their own.
+
+**Places.** A cursor shows nothing of its place, so there is no reader. One rule covers it, an `mmap`, and a file or descriptor that is written too: a pass reads from it, and is not
+sure to have made it or set its place before. The numbers in SQLite's cursor had been taken for its place, so a cursor that only inserted was refused. That is mended too.
+
+**Objects.** One that comes to hold a lock or a closure is unsaved. One that a pass makes anew is not. Its test showed that a new object at the first one's address was taken for it, so there is now a weak reference.
+A forest that is fitted again in place is refused, since `warm_start` or a generator would carry something. A `ConfigParser` was "more than data" only by its partials and bound methods.
+JAX's settings are compared and not restored, since arrays that depend on them are decoded first.
+
+**Wrong guesses.**
+
+- The first version read each loaded file that counts as the program's own. Under pytest that is every test, and names from other files failed about 200 tests, by their order. It now follows imports and values.
+- A dataclass's generated `__init__` was taken for a library's, which named `benchmarks/worker.py`.
+- An independent trial found eleven kinds of correct call refused, such as `uuid.uuid4` and `click.echo`, and four wrong programs let through: an item of a `DataFrame`, a database in memory, `warnings.simplefilter` and `__enter__`. The lists were changed for each.
+- A run over 297 files of libraries and of this project met an endless recursion on `object.__new__` in six.
+
+**Cost.** Indexing 70,000 lines took 11 s of CPU, in a single run on a busy host. A worker pays that once, for a program with carried data or a word such as `fetch`. A script of a few hundred lines does not notice it.
+
+| What is left | Why |
+| --- | --- |
+| A C library's memory, with no carried data in front of the call | Impossible to see, by the tables above. It is a limit in the manual, and `test_a_c_librarys_own_memory_survives_a_resume_with_no_flag` is expected to fail |
+| A library's Python globals, or an object that is more than data, changed in each pass, or behind `step.number` or a flag in `state` | Only costly, so it stays a known issue, as in 0.4.0. The same rule would refuse each unknown call of every pass |
+| A flag whose call is wrongly taken for harmless | The source is read by names. It misses a setting of a listed package whose result is used and whose name is no setter's, a method such as `update` on an object of unknown origin, and a call that only a `break` skips. 0.4.0 stopped those |
+| A correct program that is refused | An unlisted logger behind a counter, or two attributes with one name |
+
+**Tests.** `tests/state/test_lost_effects.py`, and on real processes `tests/interface/test_data_in_libraries.py`.

@@ -254,3 +254,12 @@ PLACED = {
 @pytest.mark.parametrize("case", PLACED)
 def test_a_place_that_each_pass_sets_or_none_reads_resumes(program, case):
     program.write(*PLACED[case]).assert_resumes()
+
+
+@pytest.mark.xfail(strict=True, reason="unseen-data-lost-at-resume")
+def test_a_librarys_global_that_one_step_sets_is_restored_or_named(program):
+    before = "import calendar; calendar.setfirstweekday(0)"
+    inside = "if n in (1, 8): calendar.setfirstweekday(n % 8)\nsee(calendar.firstweekday())"
+    unbroken = program.write(before, inside).run()
+    resumed = program.run(unbroken, 3)
+    assert resumed.carried.lost or resumed.seen[3] == unbroken.seen[3]
