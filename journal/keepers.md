@@ -33,7 +33,7 @@ Now only `collects_rows` is, rightly. Three rules did that, and each reads the u
 
 **A keeper must be known in time.** Searches grow seldom, so rank 0's first row at step 1,000 could go unnamed for hundreds of steps. Two things shorten that.
 At each check of the state, `worker/glance.py` reads the running code's variables, one level deep, and calls for a search when one first changes.
-And a donor searches before it gives its state, and refuses if it has data that it has not yet reported. [What is left](bugs/donor-lacks-the-change.md) concerns one rank alone.
+And a donor searches before it gives its state, and refuses if it has data that it has not yet reported. A change that one rank alone makes is [foreseen](foresight.md).
 
 | Other option | Why not |
 | --- | --- |
@@ -47,6 +47,11 @@ And a donor searches before it gives its state, and refuses if it has data that 
 The log says both at once, with the remedy. No figure was measured. The examples, the Trainer and the benchmarks' programs carry nothing.
 `--self-test` in a new job that has keepers restarts all ranks, as a fault would.
 
-Under `balance` a new worker needs no view, so there the leader ends the view when a heartbeat shows a keeper without a state. If every such heartbeat is lost while the worker starts, it begins afresh.
+Under `balance` a new worker can get its state within a view, so there the leader also ends the view when a heartbeat shows a keeper without a state.
 
-The simulator's workers carry no named data, so only tests on real processes cover this: `tests/interface/test_keepers.py` and `tests/faults/test_lost_keepers.py`.
+**Can a sole keeper be forgotten?** A check that lacks a name drops it, so one that the others made while they covered for its keeper would do that. None was found to happen.
+A keeper that is only late owes passes, and then no check is recorded. One that has died or been replaced has ended the view, and the next roll call goes back before any vote.
+Five layouts on real processes, and 1,800 seeds of the simulator, showed no such loss.
+
+**Tests.** `tests/interface/test_keepers.py`, `test_sole_keepers.py` and `tests/faults/test_lost_keepers.py` use real processes. In the simulator's `keepers`, rank 0 alone collects rows, and two planted bugs are caught.
+Those seeds found [a loss](bugs/moved-worker-lacks-its-data.md), and [a wrong request](bugs/survivor-asked-for-an-earlier-state.md). It has no keeper of another rank, and so no refused shrink.

@@ -15,7 +15,7 @@ which needs the state before it, and so a checkpoint. That is `--recover origin`
 That is the next step for a small state, and at most 64 for a large one. A change deeper than a variable's first 64 items or attributes, or inside a tensor or a large array, waits for the next search or checkpoint.
 So does the news that ranks have begun to differ in data that they all had, which matters only to a shrink. Keepers do not narrow the first case, which no survivor can see.
 
-**Tests.** `tests/interface/test_data_that_is_read.py`. `tests/open/test_late_data.py` is expected to fail.
+**Tests.** `tests/interface/test_data_that_is_read.py`.
 
 ## An independent attempt to refute that
 
@@ -40,4 +40,16 @@ The fifth program breaks no rule. The watch reads 256 items, and the donor's sea
 has an assignment to something that the step function reads. That was not built: it misses `rows.append(x)`, and a correct program that switches at step 100,000 would pay a replay for each fault before then.
 The last row would need all such data to be read on each side of every pass.
 
-**Tests.** The two with a table, in `tests/interface/test_data_in_libraries.py`. The second is expected to fail.
+**Tests.** The two with a table, in `tests/interface/test_data_in_libraries.py`.
+
+## Foresight
+
+The three open rows above are mended: [a rank whose code may make such a change counts as a keeper from the start](../foresight.md).
+
+**What is left** is a first change that the source does not show. Only a replay at every fault would close all of these:
+
+- A library makes it, as `np.put(seen, ...)` does, or it goes to a library's object.
+- Code makes it that the loop does not name, such as a Trainer's callback or a hook, or that it reaches by `getattr`, `super()` or a bound `append`.
+- The test depends on the rank in a way that the source does not spell: by a host's name, a file or a clock.
+
+`tests/open/test_late_data.py` has the first, and is expected to fail. The others are known from the code alone.

@@ -42,7 +42,6 @@ def test_a_new_worker_has_one_changed_item_of_a_large_table(shell, table):
     assert result(run(shell, workers=4)) == 120
 
 
-@pytest.mark.xfail(strict=True, reason="donor-lacks-the-change")
 def test_so_it_does_if_its_rank_alone_changed_that_item(shell):
     loop = "if (n, job.rank) == (68, 1): table[4000] = 1" + DIE
     write(shell, before=LARGE.format("np.zeros(10**5)"), loop=loop, steps=100)

@@ -1,14 +1,13 @@
-"""A fault in the very pass in which one rank alone first changes what its step function reads."""
+"""A fault in the very pass in which one rank first changes data, in a way that no source shows."""
 
 import pytest
 
-from tests.interface.small_jobs import result, run, write
+from tests.interface.small_jobs import run, write
 
 
 @pytest.mark.slow
 @pytest.mark.xfail(strict=True, reason="donor-lacks-the-change")
-def test_a_worker_has_the_change_that_its_rank_made_as_it_died(shell):
-    before = "count = 0; gradient = lambda part: {'g': np.ones(2) * (2 if count >= 50 else 1)}"
-    loop = "if n >= 68 and job.rank == 1: count += 2\nif (n, job.rank) == (68, 1): die_once()"
-    write(shell, before=before, loop=loop, steps=100)
-    assert result(run(shell, workers=4)) == 101.75
+def test_a_worker_has_the_change_that_a_library_made_as_its_rank_died(shell):
+    loop = "if (n, job.rank) == (68, 1): np.put(seen, 0, n); die_once()"
+    write(shell, before="seen = np.zeros(1, int)", loop=loop, after="print(seen)", steps=80)
+    assert "[rank 1] [68]" in run(shell, workers=3).out

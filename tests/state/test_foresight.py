@@ -2,6 +2,8 @@
 
 import pytest
 
+from samestep.state.outside import timings
+from samestep.state.outside.foresight import writes
 from tests.state.test_restored_data import LAYER, METER, program  # noqa: F401
 
 LATE = "job.rank == 0 and n == 99"
@@ -54,6 +56,12 @@ HARMLESS = {
     "temporaries": ("", f"if {LATE}:\n  row = dict(n=n)\n  row['a'] = [k for k in 'ab']"),
     "a read": ("rows = [1]", f"if {LATE}: print(rows.count(n), rows[0])"),
     "the state": ("", f"if {LATE}: state['log'].append(n); state['w'][0] = state['log'].pop()"),
+    "the state by another name": ("w = state['w']", f"if {LATE}: w *= 2; print(w); w /= 2"),
+    "in a loop that is given the rank": (
+        ROWS,
+        "rows += [n]",
+        "n, _ in zip(job.steps(), [job.rank] * 9)",
+    ),
     "on every rank": (ROWS, "if n == 99: rows.append(n)"),
     "a function's own list": (ROWS + "def f():\n  rows = []; rows.append(1)", f"if {LATE}: f()"),
     "another's method": (
@@ -62,6 +70,13 @@ HARMLESS = {
     ),
     "scratch": (LOG + "  samestep_scratch = True\nlog = Log()", f"if {LATE}: log.rows.append(n)"),
 }
+
+
+@pytest.fixture(autouse=True)
+def no_other_source(monkeypatch):
+    """Or whichever test modules this process has imported would count as the program's."""
+    for module in timings, writes:
+        monkeypatch.setattr(module, "own_sources", dict)
 
 
 def foreseen(program, rank):  # noqa: F811

@@ -282,6 +282,7 @@ class Loop:
         place = go.assignment.rank, go.assignment.world_size
         if place != (self.rank, self.world_size):
             self._take_place(*place)
+            self.self_check.take_place(*place)
         return go
 
     def _take_place(self, rank: int, world_size: int) -> None:

@@ -1,20 +1,22 @@
 """What a worker checks of its own state, and reports for the ranks to compare."""
 
 from collections.abc import Callable, Sequence
-from functools import partial
+from functools import cache, partial
+from types import FunctionType
 
 from msgspec.structs import replace
 
 from samestep.core.carried import READ
 from samestep.core.entries import digest_of
 from samestep.core.errors import UsageError
-from samestep.core.keepers import Keepers
+from samestep.core.keepers import FORESEEN, Keepers
 from samestep.core.messages.agents import Findings
 from samestep.state.digest import StateDigests, changed_names, survey
 from samestep.state.outside.carried import Carried
 from samestep.state.outside.preamble import Preamble
 from samestep.state.state import State
-from samestep.worker.function_digests import reached_by
+from samestep.system.own_code import is_own
+from samestep.worker.function_digests import reached_by, walk_from
 from samestep.worker.glance import Glance
 from samestep.worker.metrics import as_metrics, as_text, check_name
 from samestep.worker.start.environment import own_files
@@ -56,6 +58,7 @@ class SelfCheck:
     def expect_loop(self, function: object, world_size: int) -> None:
         """`function` is the program's step function."""
         self._function, self.has_peers = function, world_size > 1
+        self._size, self._foreseen = world_size, cache(self._foresee)
         self._tripwire = Tripwire(function, self._values)
 
     def has_digest(self, digest: int) -> bool:
@@ -91,6 +94,9 @@ class SelfCheck:
         self._lost, self._rank = self._carried.lost, rank
         if any(saved):
             self.require_unchanged("restoring the program's own data", "It runs generators again")
+
+    def take_place(self, rank: int, world_size: int) -> None:
+        self._rank, self._size = rank, world_size
 
     def leave_loop(self) -> None:
         if self._carried:
@@ -158,7 +164,6 @@ class SelfCheck:
 
     def begin_pass(self, step: Step) -> None:
         self._names, self._step, self._searched = {}, step, False
-        self._rank = step.rank
         self._lost, self._told = {}, self._voted
         if self._is_new:  # From now on it may be another's witness.
             self._is_new, self._made = False, self._preamble.digests()
@@ -235,5 +240,18 @@ class SelfCheck:
             unsaved=self._carried.unsaved if self._carried else (),
             saved_modes=self._state.modes.after_pass if layers else (),
             searched=self._searched,
-            keepers={x: Keepers.only(self._rank, kept[x]) for x in kept},
+            keepers={x: Keepers.only(self._rank, kept.get(x)) for x in (*kept, *self._may_keep())},
         )
+
+    def _may_keep(self) -> list[str]:
+        """A job of one worker goes back to a checkpoint at any loss."""
+        if self._carried is None or self._size == 1:
+            return []
+        names, judged = self._foreseen(self._rank, self._size), self._carried.judged
+        return [FORESEEN + name for name in names if name.rpartition(".")[2] not in judged]
+
+    def _foresee(self, rank: int, size: int) -> list[str]:
+        assert self._carried is not None
+        reached = walk_from(self._function).objects.values()
+        bodies = [x.__code__ for x in reached if type(x) is FunctionType and is_own(x.__code__)]
+        return sorted(self._carried.foreseen(rank, size, bodies))

@@ -52,10 +52,12 @@ class Branches:
         }
         self._environment = {"RANK": Value(str(rank), True), "LOCAL_RANK": Value(varies=True)}
 
-    def runs(self, node: ast.AST) -> Runs:
-        """Once its function has been called."""
+    def runs(self, node: ast.AST, within: ast.AST | None = None) -> Runs:
+        """Once its function has been called, or a pass of the loop `within` has begun."""
         found = Runs.ALIKE
         for test, outcome in self._source.conditions(node):
+            if self._source.parents.get(test, test) is within:
+                continue
             held, varies = self._value(test)
             if held is not _OPEN and bool(held) != outcome:
                 return Runs.NEVER
@@ -91,6 +93,8 @@ class Branches:
                 _, [ast.Constant(str(key)), *_]
             ) if key in self._environment:
                 return self._environment[key]
+            case ast.Lambda():
+                return Value()
             case ast.Name():
                 return self._value(self._source.place(node))
             case ast.Attribute() | ast.Subscript():

@@ -75,7 +75,7 @@ class Foresight:
         for code, outer in todo:
             for node in nodes_of(code):
                 target, called = self._changed_by(node), self._functions_at(node)
-                if not (target or called) or (runs := branches.runs(node)) is Runs.NEVER:
+                if not (target or called) or (runs := branches.runs(node, code)) is Runs.NEVER:
                     continue
                 runs = outer if runs is Runs.ALIKE else runs
                 if target and runs is Runs.APART:
@@ -103,6 +103,8 @@ class Foresight:
     def _changed_by(self, node: ast.AST) -> ast.AST | None:
         """The variable, attribute or container outside the state that it writes to, if any."""
         of = self._targets.of
+        if type(self._source.parents[node]) is ast.AugAssign and any(x.was_held for x in of(node)):
+            return None  # It changes a part of the state in place.
         match node:
             case ast.Name(_, ast.Store() | ast.Del()) if self._is_carried(node):
                 return node
