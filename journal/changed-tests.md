@@ -420,3 +420,4 @@ Only `test_an_added_machine_has_the_data_that_its_step_function_reads` failed. I
 | --- | --- |
 | `test_an_object_that_comes_to_hold_more_than_data_is_named_at_a_resume` | It pinned a line in the log and no loss. It is now `..._is_lost`, asks for the refusal, and has three cases |
 | `test_a_c_librarys_own_memory_survives_a_resume`, and the descriptor in `test_data_that_c_code_holds_is_kept` | They are no longer expected to fail. The first has a twin with no flag, which is |
+| `tests/open/test_late_data.py`, and one case of `test_data_in_libraries.py` | Strict xfails that now pass. The first has moved unchanged to `test_first_changes.py`, and a case that is still open takes its place |
