@@ -1,5 +1,8 @@
 """A folder from someone else runs nothing of theirs unless the user says so."""
 
+import re
+import sys
+
 import pytest
 
 from tests.interface.small_jobs import write
@@ -59,7 +62,7 @@ def test_their_carried_data_enters_my_script_only_with_trust(shell, line):
     their_checkpoint_carries_a_call(shell)
     shell.run("run", "--dir", "mine", "--coordinators", 1, "train.py")
     told = shell.run(*line.split(), "train.py", code=2).err
-    assert "step 4" in told and "--trust" in told and not has_run(shell)
+    assert "`report`" in told and "--trust" in told and not has_run(shell)
     shell.run(*line.split(), "--trust", "train.py")
     assert has_run(shell)
 
@@ -72,10 +75,94 @@ def test_a_home_that_cannot_be_written_stops_no_job(shell):
     shell.run(*LINES[0].split(), "--trust", env=env)
 
 
-@pytest.mark.xfail(strict=True, reason="resume-trusts-the-checkpoint", raises=FileExistsError)
 def test_a_resume_with_my_script_calls_nothing_of_theirs(shell):
     their_checkpoint_carries_a_call(shell)
     script = shell.folder / "train.py"
     script.write_text(script.read_text().replace("n == 4", "n == 9"))
-    shell.start(*RUN, "train.py").process.wait()
-    (shell.folder / "ran").touch(exist_ok=False)
+    shell.run("fork", "run", "--at", 8, "--dir", "fork")
+    for folder in "run", "run", "fork":  # A refused resume does not make the job mine.
+        told = shell.run("run", "--dir", folder, "--coordinators", 1, "train.py", code=2).err
+        assert "`report`" in told and "--trust" in told and not has_run(shell)
+    plain = shell.start("train.py", program=[sys.executable], env={"SAMESTEP_DIR": "run"})
+    assert plain.process.wait() and "`report`" in plain.err and not has_run(shell)
+    shell.run(*RUN, "--trust", "train.py")
+    assert has_run(shell)
+
+
+def test_a_replay_from_the_origin_needs_none_of_their_data(shell):
+    their_checkpoint_carries_a_call(shell)
+    assert "RESULT 12.0" in shell.run(*RUN, "--recover", "origin", "train.py").out
+    assert not has_run(shell)
+
+
+SETTINGS = """
+import argparse, collections, dataclasses, string
+out, hook, hooks, config = "mine", None, [], {"out": "mine", "rate": 1}
+args, report, shelf = argparse.Namespace(out="mine"), int, lambda: 0
+losses, best, means = [], None, collections.defaultdict(list)
+rng, draws = np.random.default_rng(0), 0
+
+@dataclasses.dataclass
+class Best:
+    path: str
+"""
+HABITS = """
+losses.append({"step": n, f"loss/{n}": np.float32(n)}); means["a"].append(n)
+best, config["rate"], os.environ["PHASE"] = Best(f"best-{n}"), n, f"phase {n}"
+draws += rng.integers(99)
+if n == 99: report = shelf
+"""
+PLANTED = {
+    "out": "out = 'ran'",
+    "hook": "hook = 'ran'",
+    "hooks": "hooks.append(losses)",
+    "config": "config['out'] = np.frombuffer(b'ran', 'u1').copy()",
+    "args.out": "args.out = 'ran'",
+    "os.environ.MARK": "os.environ['MARK'] = 'ran'",
+    "report": "report = shelf",
+    "best": "best = string.Template('ran')",
+}
+
+
+def test_their_data_goes_only_where_my_loop_writes(shell):
+    write(shell, before=SETTINGS, loop=HABITS + "\n".join(PLANTED.values()), after="print(best)")
+    as_another_user(shell, *RUN, "--until", 8, "train.py", code=75)
+    write(shell, before=SETTINGS, loop=HABITS, after="print(best)")
+    names = re.search("would set (.*), outside", shell.run(*RUN, "train.py", code=2).err)[1]
+    assert set(re.findall(r"`([\w.]+)", names)) == set(PLANTED)
+
+
+def test_ordinary_data_resumes_unasked_in_a_new_home(shell):
+    after = "print(losses, best, means, config, draws, os.environ['PHASE'])"
+    write(shell, before=SETTINGS, loop=HABITS, after=after)
+    as_another_user(shell, *RUN, "--until", 8, "train.py", code=75)
+    unbroken = shell.run("run", "--dir", "unbroken", "--coordinators", 1, "train.py")
+    assert shell.run(*RUN, "train.py").out == unbroken.out
+
+
+def write_a_carried_call(shell, loop=""):
+    before = "from functools import partial; report = int; assert 'SEAL' not in str(os.environ)"
+    plant = "if n == 1: report = partial(os.mknod, 'ran')"
+    write(shell, before=before, loop=f"{plant}\n{loop}", after="report()")
+
+
+@pytest.mark.parametrize(
+    ("changed", "code"), [("XDG_STATE_HOME", 0), ("SAMESTEP_SECRET", 0), ("both", 2)]
+)
+@pytest.mark.parametrize("command", ["run", "launch"])
+def test_the_secret_or_the_home_shows_that_a_job_is_mine(shell, command, changed, code):
+    write_a_carried_call(shell)
+    host, port = shell.address().split(":")
+    line = RUN if command == "run" else ("launch", "--dir", "run", "--hosts", host, "--port", port)
+    env = {"XDG_STATE_HOME": str(shell.folder / "home"), "SAMESTEP_SECRET": "a secret of this test"}
+    shell.run(*line, "--until", 8, "train.py", env=env, code=75)
+    env = {name: value + "2" * (changed in (name, "both")) for name, value in env.items()}
+    shell.run(*line, "train.py", env=env, code=code)
+    assert has_run(shell) == (code == 0)
+
+
+def test_with_no_home_a_run_still_trusts_its_own_checkpoints(shell):
+    write_a_carried_call(shell, "if n == 9: die_once()")
+    env = {"XDG_STATE_HOME": str(shell.folder / "train.py")}
+    shell.run(*RUN, "--keep-every", 4, "train.py", env=env)
+    assert has_run(shell)
