@@ -257,6 +257,13 @@ def test_two_functions_that_differ_only_in_later_parts_are_stopped(shell):
     assert scores < {"[rank 0] score 1280", f"[rank 1] score {20 * 32 + 20 * 3200}"}
 
 
+def test_two_functions_that_differ_only_in_a_mapped_file_are_stopped(shell):
+    first = "import numpy; table = numpy.memmap(f'scale{job.rank}', mode='w+', shape=999)"
+    script = RARE_JOB.format("lambda part: scaled(part, int(table[-1]))")
+    script = script.replace("    list(", f"    {first}; table[-1] = 100**job.rank\n    list(")
+    assert "key 'score' differs" in run_misnamed(shell, script, 2).err
+
+
 @pytest.mark.xfail(strict=True, reason="named-functions-agree-on-the-sample")
 def test_two_functions_that_differ_only_in_a_file_are_not_mixed(shell):
     function = "lambda part: scaled(part, int(open(f'scale{os.getpid()}').read()))"

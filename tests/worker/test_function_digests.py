@@ -1,5 +1,6 @@
 """What shows that two ranks' functions may differ, and what must not."""
 
+import numpy as np
 import pytest
 
 from samestep.worker.function_digests import reads_digest
@@ -83,3 +84,44 @@ def test_all_of_a_large_value_counts_and_so_does_what_follows_it(value):
     function = f"lambda part, x={value}: x.scale"
     assert len(digests(function)) == 2
     assert len(digests(function.replace("own", "1").replace("scale", "same"))) == 1
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        "[0] * 999 + [args]",
+        "[0] * 999 + [2**70, args]",
+        "[0] * 999 + [(lambda x: lambda: x)(own)]",
+        "([[k] * 200 for k in range(200)], [0] * 99 + [args])",
+        "functools.reduce(lambda x, _: [x], range(5000), own)",
+        "np.array([None, args])",
+        "np.eye(2, k=1).T if own else np.eye(2, k=1)",
+        "np.zeros((own + 1, 2 - own))",
+        *("bytearray([own])", "own * 1j", "range(own)", "np.bool_(own)", "{1: own}.get"),
+        *("[np.sin, np.cos][own]", "[np.mean, np.sum][own]", "[min, max][own]", "[int, str][own]"),
+        "[os.path.join, os.path.split][own]",
+        "__import__('enum').Enum('Kind', 'A B')(own + 1)",
+        "type('Heir', (type('Base', (), {'scale': staticmethod(lambda: own)}),), {})",
+        "type('Table', (), {'__getitem__': lambda self, at: own})()",
+        "(types.SimpleNamespace(late=own), [[lambda x: x.late]])",
+    ],
+)
+def test_nothing_that_can_be_read_is_left_out(value):
+    test_all_of_a_large_value_counts_and_so_does_what_follows_it(value)
+
+
+@pytest.mark.parametrize("size", [9999, 300 << 20])
+def test_a_mapped_file_counts(tmp_path, size):
+    for own in 0, 1:
+        np.memmap(tmp_path / str(own), "u1", "w+", shape=size)[-1] = own
+    value = f"np.memmap(f'{tmp_path}/' + str(own), 'u1', 'r')"
+    assert len(digests(f"lambda part, x={value}: x")) == 2
+    assert len(digests(f"lambda part, x={value.replace('(own)', '(1)')}: x")) == 1
+
+
+def test_ranks_share_nothing_if_a_value_is_left_unread(tmp_path):
+    np.memmap(path := tmp_path / "file", "u1", "w+", shape=300 << 20).flush()
+    assert len(digests(f"lambda part, x=np.memmap('{path}', 'u1', 'c'): x")) == 2
+    cut = f"x=np.memmap('{path}', 'u1', 'w+', shape=9999), _=os.truncate('{path}', 0)"
+    assert len(digests(f"lambda part, {cut}: x")) == 2
+    assert len(digests("lambda part, x=[Trainer() for _ in range(300_000)]: x")) == 2

@@ -4,36 +4,45 @@ Neither runs any of the program's code. Equal digests do not prove that function
 unequal ones prove that their results differ. See journal/named-evaluations.md.
 """
 
-import ctypes
 import dis
+import gc
 import inspect
+from array import ArrayType
 from collections.abc import Iterator
 from contextlib import suppress
-from functools import lru_cache, partial
+from functools import cached_property, lru_cache, partial
 from itertools import chain, islice
+from mmap import mmap
 from pathlib import PosixPath
-from types import CodeType, FunctionType, MethodType, ModuleType
+from types import BuiltinMethodType, CodeType, FunctionType, MethodType, ModuleType
 from typing import Any
 
 import msgspec
 import numpy as np
 import xxhash
-from numpy.lib.array_utils import byte_bounds
 
 from samestep.core.entries import digest_of
 from samestep.core.errors import UsageError
 from samestep.device.arrays import on_device
+from samestep.state.jax import values as jax
 from samestep.state.outside.census import has_identity, patiently
 from samestep.state.outside.changes import Reads
 from samestep.state.outside.kinds import attributes_of, is_a, is_own_code
-from samestep.state.outside.parts.base import BASES, Elements, Items
+from samestep.state.outside.parts.base import BASES, Items
+from samestep.state.outside.plain import NOT_PLAIN, plain_node
 from samestep.state.outside.samples import Sampler
 from samestep.state.outside.saved import Saved
 from samestep.state.tensors import imported_torch, is_tensor, view_of
 from samestep.system.own_code import is_own
+from samestep.worker.array_reads import described
 
 _MOST_ITEMS, _MOST_VALUES, _MOST_DEPTH, _MOST_CHARACTERS = 256, 20_000, 12, 4096
-_FEW_ITEMS = 8  # Those that a whole walk follows, once it has met `_MOST_VALUES`.
+_MOST_FOLLOWED = 250_000  # By a whole walk, besides plain data in long containers.
+_PACKED_DEPTH = 4
+_SCALARS = {type(None), bool, int, float, str, bytes}
+_BUFFERS = np.ndarray, bytearray, ArrayType, memoryview, mmap
+_WRAPPERS: dict[type, str] = dict.fromkeys((staticmethod, classmethod), "__func__")
+_WRAPPERS |= {BuiltinMethodType: "__self__", cached_property: "func"}
 _RANK_NAMES = {"rank", "RANK", "LOCAL_RANK"}
 
 
@@ -50,10 +59,13 @@ def code_digest(function: Any) -> int:
 
 
 def reads_digest(function: Any, rank: int) -> int:
-    """Of the program's code and the plain values that a call can reach, and the rank if named."""
+    """Of the program's code and the plain values that a call can reach, and the rank if named.
+
+    If any of that is left unread, it is the rank's own, so that the rank shares no part.
+    """
     walk = _WholeWalk()
-    walk.visit(function, 0)
-    return digest_of((walk.found, rank if walk.names & _RANK_NAMES else None))
+    walk.run(function)
+    return digest_of((walk.found, rank if walk.names & _RANK_NAMES or not walk.is_whole else None))
 
 
 def sampled_digest(value: Any) -> int:
@@ -85,8 +97,6 @@ def walk_from(function: Any) -> "Reach":
 class _Walk:
     """Of an object it follows only the attributes that the code so far has named."""
 
-    most_items = _MOST_ITEMS
-
     def __init__(self) -> None:
         self.found: list[object] = []
         self.names = {"__call__", "forward"}
@@ -113,11 +123,11 @@ class _Walk:
         elif kind is property:
             yield value.fget
         elif issubclass(kind, dict):
-            yield from chain(*islice(dict.items(value), self.most_items))
+            yield from chain(*islice(dict.items(value), _MOST_ITEMS))
         elif issubclass(kind, tuple):
-            yield from islice(tuple.__iter__(value), self.most_items)
+            yield from islice(tuple.__iter__(value), _MOST_ITEMS)
         elif kind is list:
-            yield from value[: self.most_items]
+            yield from value[:_MOST_ITEMS]
         elif _plain(value) is None and _may_enter(value):
             for held in *map(vars, filter(is_own_code, kind.__mro__)), attributes_of(value):
                 yield from (held[name] for name in sorted(self.names & held.keys()))
@@ -140,55 +150,79 @@ class _Walk:
 
 
 class _WholeWalk(_Walk):
-    """It also digests the plain data that lies beyond the items which it follows."""
+    """It follows every item to any depth, or else says that it has not."""
 
     def __init__(self) -> None:
         super().__init__()
-        self._sampler = Sampler(Saved({}))
-        self._entered: dict[tuple[int, int], Any] = {}  # It holds them, so that no id is reused.
+        self.names |= {"__getitem__", "__getattr__", "__iter__", "__next__", "__len__"}
+        self.names |= {"__wrapped__", "_mask", "_name_"}  # Of decorators, masked arrays and enums.
+        self.is_whole = True
+        self._sampler, self._todo = Sampler(Saved({})), list[Any]()  # It holds all that is met.
+        self._numbers: dict[int, int] = {}
+        self._owners: list[tuple[Any, set[str]]] = []  # Each with the names that were followed.
+        self._last_round = 0, 0  # How many names and owners there were.
 
-    def visit(self, value: Any, depth: int) -> None:
-        self.found.append(plain := _plain(value))
-        if len(self.found) > _MOST_VALUES and plain is None:
-            self.most_items, key = _FEW_ITEMS, (id(value), len(self.names))
-            if key in self._entered and not is_a(value, tuple):  # Equal tuples may be one or two.
+    def run(self, function: Any) -> None:
+        self._todo.append(function)
+        for count, value in enumerate(self._todo, 1):
+            self._take(value)
+            if count == len(self._todo):  # An object may be met before the code that reads it.
+                self._follow_attributes()
+            self.is_whole &= len(self._todo) <= _MOST_FOLLOWED
+            if not self.is_whole:
                 return
-            self._entered[key] = value
-        if (rest := self._rest(value)) is not None:
-            self.found.append(rest)
-        for each in self._inside(value) if depth < _MOST_DEPTH else ():
-            self.visit(each, depth + 1)
 
-    def _rest(self, value: Any) -> int | None:
-        if type(value) in (str, bytes) and len(value) > _MOST_CHARACTERS:
-            return self._of_items([value])
+    def _take(self, value: Any) -> None:
+        if (node := plain_node(value)) is not NOT_PLAIN:
+            self.found.append(digest_of(node))
+            return
+        if not is_a(value, tuple):  # Equal tuples may be one or two.
+            if id(value) in self._numbers:
+                self.found.append(self._numbers[id(value)])
+                return
+            self._numbers[id(value)] = len(self._numbers)
+        self.found.append(_name_of(value))
         if is_a(value, BASES):
-            followed = self.most_items * (is_a(value, dict | tuple) or type(value) is list)
-            if (size := Items(value).size) <= followed:
-                return None
-            items = patiently(Items(value).all)
-            return self._of_items(items[followed:size] + items[size + followed :])
-        if is_a(value, np.ndarray) or is_tensor(value):
-            array = self._sampler.readable(value)
-            if array is None or array.dtype.hasobject:
-                return None
-            if array.size > _MOST_ITEMS or _plain(value) is None:
-                return _of_overlapping(array) or self._sampler.digest(Elements(value))
-        return None
+            self._take_items(patiently(Items(value).all))
+        elif is_a(value, np.ndarray) and value.dtype.hasobject:
+            self._take_items([value.shape, *np.asarray(value).ravel().tolist()])
+        elif is_a(value, _BUFFERS) or is_tensor(value) or jax.is_array(value):
+            self.found.append(content := described(value, self._sampler))
+            self.is_whole &= content is not None
+        elif base := next((each for each in (int, float, str, bytes) if is_a(value, each)), None):
+            self._todo += base.__getnewargs__(value)
+        elif type(value) in (FunctionType, partial, MethodType, property):
+            self._todo += self._inside(value)
+        elif type(value) is slice:
+            self._todo += value.start, value.stop, value.step
+        elif inner := _WRAPPERS.get(type(value)):
+            self._todo.append(getattr(value, inner))
+        if type(value) not in (*BASES, np.ndarray) and _may_enter(value):
+            self._owners.append((value, set()))
 
-    def _packable(self, value: Any) -> object:
-        return Items(value).all() if is_a(value, BASES) else self._rest(value) or _plain(value)
-
-    def _of_items(self, items: list[Any]) -> int:
-        total = xxhash.xxh3_64()
-        encoder = msgspec.msgpack.Encoder(enc_hook=self._packable)
-        for start in range(0, len(items), _MOST_ITEMS):
+    def _take_items(self, items: list[Any]) -> None:
+        """Long runs of plain data are read at the speed of C."""
+        self.found.append(len(items))
+        self._todo += items[:_MOST_ITEMS]
+        for start in range(_MOST_ITEMS, len(items), _MOST_ITEMS):
             batch = items[start : start + _MOST_ITEMS]
             try:
-                total.update(encoder.encode(batch))
-            except Exception:  # Such as a cycle, or a number of more than 64 bits.
-                total.update(encoder.encode(list(map(_plain, batch))))
-        return total.intdigest()
+                self.found.append(xxhash.xxh3_64_intdigest(_packed(batch)))
+            except (TypeError, OverflowError, UnicodeError, RuntimeError):
+                self._todo += batch
+
+    def _follow_attributes(self) -> None:
+        names, first = self._last_round
+        first = first if names == len(self.names) else 0
+        self._last_round = len(self.names), len(self._owners)
+        for at, (owner, followed) in enumerate(self._owners[first:], first):
+            classes = (owner if is_a(owner, type) else type(owner)).__mro__
+            tables: list[Any] = [*map(vars, filter(is_own_code, classes))]
+            tables += [] if is_a(owner, type) else [attributes_of(owner)]
+            for name in sorted(self.names.intersection(chain(*map(list, tables))) - followed):
+                followed.add(name)
+                self.found.append((at, ascii(name)))
+                self._todo += (each.get(name) for each in tables if name in each)
 
 
 class Reach(_Walk):
@@ -202,14 +236,24 @@ class Reach(_Walk):
         return [each for each in patiently(lambda: [*self._inside(value)]) if has_identity(each)]
 
 
-def _of_overlapping(array: Any) -> int | None:
-    """A broadcast or a sliding window has far more elements than memory, so this reads that."""
-    if not on_device(array):
-        low, high = byte_bounds(array)
-        if array.nbytes > high - low:
-            memory = (ctypes.c_char * (high - low)).from_address(low)
-            return xxhash.xxh3_64_intdigest(memoryview(memory), array.size)
-    return None
+def _packed(items: list[Any]) -> bytes:
+    """Raises `TypeError` unless all is plain data. msgspec would read just a dataclass's fields."""
+    level = items
+    for _ in range(_PACKED_DEPTH):
+        if (kinds := set(map(type, level))) <= _SCALARS:
+            return msgspec.msgpack.encode(items)
+        if not kinds <= _SCALARS | {list, tuple, dict} or len(level) > _MOST_ITEMS**2:
+            break
+        level = gc.get_referents(*level)
+    raise TypeError
+
+
+def _name_of(value: Any) -> str:
+    """It tells one of a library's functions or classes from another."""
+    is_code = is_a(value, type | FunctionType | BuiltinMethodType | np.ufunc | type(np.sum))
+    if is_a(value, ModuleType):
+        return ascii(attributes_of(value).get("__name__"))
+    return ascii((value if is_code else type(value)).__name__)
 
 
 def _may_enter(value: Any) -> bool:
