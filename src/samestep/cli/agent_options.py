@@ -7,7 +7,7 @@ from typing import Annotated, Any
 
 from typer import Argument, Option
 
-from samestep.cli.options import CheckpointDir, Verbose
+from samestep.cli.options import CheckpointDir, Trust, Verbose
 from samestep.core.entries import Recover
 from samestep.launcher.options import MAX_WORKERS, AgentOptions
 
@@ -62,6 +62,7 @@ _ANNOTATIONS: dict[str, object] = {
     "no_self_test": Annotated[
         bool, Option("--no-self-test", help="Do not restart a worker after a resume, as a test.")
     ],
+    "trust": Trust,
     "checkpoint_dir": CheckpointDir,
     "until": Annotated[
         int | None, Option(min=0, metavar="STEP", help="Checkpoint and stop on entering this step.")

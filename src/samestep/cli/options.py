@@ -54,8 +54,8 @@ Workers = Annotated[
     int | None,
     Option(min=1, max=MAX_WORKERS, help="Workers that rerun steps.", show_default="up to 8"),
 ]
-# It reruns a job of which the user's home has no note. It is off since the folder then chooses what
-# runs. Give it for your own job from another machine. See journal/trusting-a-folder.md.
+# It runs or restores what nothing shows to be the user's own. It is off since the folder then
+# chooses what runs. Give it for your own job from another home. See journal/trusting-a-folder.md.
 Trust = Annotated[
     bool, Option("--trust", help="Run the folder's code, though you have not run that job here.")
 ]

@@ -15,6 +15,7 @@ from samestep.cli.options import CheckpointDir, Coordinators, SecretFile, Verbos
 from samestep.core.errors import UsageError
 from samestep.launcher.logs import log_as
 from samestep.launcher.options import MAX_MACHINES, AgentOptions, check_coordinator_count
+from samestep.storage import seals
 from samestep.system.log_files import LogFiles
 from samestep.system.paths import locate
 from samestep.transport.access import SECRET_VARIABLE, read_secret, split_addresses
@@ -112,6 +113,8 @@ def agent(
         split_address(listen)
     secret = read_secret(secret_file)
     os.environ.pop(SECRET_VARIABLE, None)  # Training code often logs its whole environment.
+    seals.hand_down(secret)
+    os.environ.update({seals.TRUST_VARIABLE: "1"} if options.trust else {})
     files = LogFiles((logs or folder / "logs").absolute())
     log_as(_name("agent", folder), verbose=options.verbose, files=files)
     from samestep.agent.main import serve

@@ -6,7 +6,7 @@ Each coordinator and each agent is a process of its own, and they talk over the 
 import asyncio
 import os
 import socket
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from dataclasses import replace
 from itertools import chain, count
 from pathlib import Path
@@ -22,11 +22,13 @@ from samestep.launcher.progress import Progress
 from samestep.launcher.run_folder import RunFolder
 from samestep.launcher.supervisor import RunResult, Service, Supervisor
 from samestep.launcher.unreadable import coordinators_to_start
+from samestep.storage import seals
 from samestep.storage.checkpoints import FOLDER, Checkpoints
 from samestep.storage.rollback_guard import remove_note
 from samestep.storage.run_files import Note
 from samestep.storage.tenancy import require_own_shared
 from samestep.system.linux import die_with
+from samestep.transport.access import read_secret
 
 _MOST_BLANKS = 128  # Each takes one of the launcher's descriptors until it is used.
 _POLL_S = 0.1  # How often the leader is asked for the job's status.
@@ -61,6 +63,7 @@ def run_job(
             # so it would never be used again.
             stack.callback(remove_note, address)
         home.make_secret()
+        seals.hand_down(_users_secret())  # The one in the folder would come with a stranger's too.
         home.publish(Note(addresses, str(home.secret_file)))
         commands = Commands(
             options=options,
@@ -79,6 +82,12 @@ def run_job(
             die_with(os.getppid())
             return _CallersJob(commands, fresh=fresh, spares=0).supervise()
         return _WholeJob(commands, fresh=fresh, spares=spares).supervise()
+
+
+def _users_secret() -> bytes | None:
+    with suppress(UsageError):
+        return read_secret(None)
+    return None
 
 
 class _WholeJob(Supervisor):

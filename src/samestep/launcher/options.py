@@ -34,6 +34,7 @@ class AgentOptions:
     recover: Recover = _DEFAULT.recover
     self_test: bool = False
     no_self_test: bool = False
+    trust: bool = False
     checkpoint_dir: Location | None = None
     until: int | None = None
     replay_from: int | None = None  # Set only by a rerun, as in `samestep replay`.

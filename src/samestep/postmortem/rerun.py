@@ -41,7 +41,7 @@ from samestep.launcher.options import AgentOptions
 from samestep.launcher.supervisor import RunResult
 from samestep.postmortem.editions import given_to_workers, kept_program, takeover_step
 from samestep.postmortem.ledger_reader import LedgerReader
-from samestep.postmortem.trust import require_own_carried_data, require_own_program
+from samestep.postmortem.trust import require_own_program
 from samestep.protocol.data_plan import plan_of
 from samestep.protocol.history import edited_inputs
 from samestep.protocol.leader.recovery import latest_restore
@@ -218,13 +218,12 @@ def _run(
             checkpoint_every=_NEVER_S,
             recover=view.policy.recover if view.policy else AgentOptions.recover,
             no_self_test=True,
+            trust=trust,
             until=stop,
             replay_from=step if first is None else first,
         )
         latest = latest_restore(RunFiles(scratch).history(), options.policy(1), ())
         first = _link_checkpoints(store, scratch, below=stop, latest=latest)
-        if not trust:
-            require_own_carried_data(ledger.history.job, start, Checkpoints([scratch]))
         print(f"samestep: {_work(ledger, range(first, end), options.workers)}", file=sys.stderr)
         return run_job(options, scratch, machines=1, spares=0, coordinators=1)
 

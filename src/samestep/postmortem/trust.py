@@ -5,8 +5,6 @@ from collections.abc import Sequence
 
 from samestep.core.entries import SourceFile, Start
 from samestep.core.errors import UsageError
-from samestep.state.safetensors_file import split, take_carried
-from samestep.storage.checkpoints import Checkpoints
 from samestep.storage.own_jobs import is_own
 
 _REMEDY = "If the folder is yours, or you would run its author's script, give --trust"
@@ -19,14 +17,3 @@ def require_own_program(job: int, start: Start, stored: Sequence[SourceFile]) ->
             f"{shlex.join(start.command)!r} in {start.directory!r}, and there is no note on this "
             f"machine that you have run that. {_REMEDY}. Or name a script of your own"
         )
-
-
-def require_own_carried_data(job: int, start: Start, checkpoints: Checkpoints) -> None:
-    """Such data can put any function into any variable, even in a script that the user names."""
-    for step, digest in () if is_own(job, start) else sorted(checkpoints.paths(), reverse=True):
-        if any(take_carried(split(checkpoints.open(step, digest).header_only())[0])):
-            raise UsageError(
-                f"the checkpoint of step {step} holds variables from outside `state`, which can "
-                "make a script call any function, and there is no note on this machine that you "
-                f"have run this job. {_REMEDY}"
-            )

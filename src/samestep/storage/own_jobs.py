@@ -29,8 +29,12 @@ def is_own(job: int, start: Start, files: Sequence[SourceFile] = ()) -> bool:
     return False
 
 
+def home_folder() -> Path:
+    """Raises `RuntimeError` if the user has no home."""
+    given = Path(os.environ.get("XDG_STATE_HOME", ""))
+    return (given if given.is_absolute() else Path.home() / ".local/state") / "samestep"
+
+
 def _note(job: int, start: Start, files: Sequence[SourceFile]) -> Path:
-    home = Path(os.environ.get("XDG_STATE_HOME", ""))
-    home = home if home.is_absolute() else Path.home() / ".local/state"
     facts = job, start.directory, start.command, sorted({each.source for each in files})
-    return home / "samestep/jobs" / sha256(msgspec.msgpack.encode(facts)).hexdigest()
+    return home_folder() / "jobs" / sha256(msgspec.msgpack.encode(facts)).hexdigest()

@@ -29,16 +29,19 @@ from samestep.state.outside.frames import names_read
 from samestep.state.outside.interpreter import CannotSave
 from samestep.state.outside.kinds import is_a
 from samestep.state.outside.links import Links, as_text
+from samestep.state.outside.loop_words import words_of_loop
 from samestep.state.outside.parts import running
 from samestep.state.outside.parts.base import Elements
 from samestep.state.outside.parts.held import find_held, is_held
 from samestep.state.outside.preamble import Preamble, is_record
 from samestep.state.outside.relative import prints_in, relative_counts
-from samestep.state.outside.restoring import VERSION, Load, Restore, share_of
+from samestep.state.outside.restoring import VERSION, Finder, Load, Restore, is_load, share_of
 from samestep.state.outside.roots import Root, find_roots, stack_of
 from samestep.state.outside.samples import Sampler
 from samestep.state.outside.saved import Saved
 from samestep.state.outside.timings import Timings
+from samestep.state.outside.unsealed import require_harmless
+from samestep.storage import seals
 
 _LARGE_BYTES = 256 << 20
 
@@ -149,7 +152,8 @@ class Carried:
             return NOTHING_SINCE + b"%d" % self._since if self._since else b""
         load = Load(self._since, changes, sorted(lacking), sorted(search.left), self._program)
         load.borrowed = sorted(self._borrowed)
-        data = bytes([VERSION]) + msgspec.msgpack.encode(load)
+        load.seal = seals.BLANK
+        data = seals.sealed(bytes([VERSION]) + msgspec.msgpack.encode(load))
         if len(data) > _LARGE_BYTES and not self._has_warned:
             self._has_warned = True
             largest = max(search.changes, key=lambda change: len(msgspec.msgpack.encode(change)))
@@ -261,8 +265,14 @@ class Carried:
         restore = Restore(self._census, roots, saved)
         self._of_passes = {x.label for x in (*share.own, *share.common) if not x.is_bodys}
         is_edited = share.program != self._program
+        used = set(filter(None, data if share.common else data[rank : rank + 1]))
+        is_trusted = all(map(seals.is_trusted, filter(is_load, used)))
         for changes, are_own in (share.common, False), (share.own, True):
             restored = [change for change in changes if not is_record(change)]
+            if restored and not is_trusted:
+                finder = Finder(self._census, roots, saved)
+                words = words_of_loop(stack_of(roots).frames)
+                require_harmless(restored, finder, saved, words, self._links.is_link)
             restore.prepare(restored, are_own=are_own, is_edited=is_edited)
         restore.apply()
         if is_edited:  # Nothing shows whether it was removed, or renamed.

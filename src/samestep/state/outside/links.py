@@ -53,12 +53,25 @@ class Links:
         """Takes another rank's links, for the variables that named the state's values here too."""
         given = msgspec.convert(json.loads(text or "[]"), list[Change])
         restore = Restore(self._census, roots, saved)
-        restore.prepare([x for x in given if (x.path, x.key) in self._began], are_own=False)
+        restore.prepare(list(filter(self.is_link, given)), are_own=False)
         restore.apply()
+
+    def is_link(self, change: Change) -> bool:
+        return (change.path, change.key) in self._began and _is_of_state(change.node)
 
 
 def as_text(links: list[Change]) -> str:
     return json.dumps(msgspec.to_builtins(links), separators=(",", ":")) if links else ""
+
+
+def _is_of_state(node: Node) -> bool:
+    """Whether `_node` could have made it. A snapshot's links bear no seal."""
+    match node:
+        case ["tuple", [*items]]:
+            return all(map(_is_of_state, items))
+        case ["state", str()]:
+            return True
+    return False
 
 
 def _node(value: Any, saved: Saved) -> Node:

@@ -33,6 +33,7 @@ class Load(msgspec.Struct, array_like=True):
     left: list[str]  # See `Search`.
     program: int = 0  # A digest of its source.
     borrowed: list[str] = []  # The names that it took from other ranks, and has not changed since.
+    seal: bytes = b""  # Of all that comes before it, so it stays last. See `storage.seals`.
 
     def by_name(self) -> dict[str, list[Change]]:
         found = defaultdict(list)
@@ -41,8 +42,12 @@ class Load(msgspec.Struct, array_like=True):
         return found
 
 
+def is_load(data: bytes) -> bool:
+    return bool(data) and data[: len(NOTHING_SINCE)] != NOTHING_SINCE
+
+
 def read_load(data: bytes) -> Load:
-    if not data or data[: len(NOTHING_SINCE)] == NOTHING_SINCE:
+    if not is_load(data):
         return Load(int(data[len(NOTHING_SINCE) :] or 0), [], [], [])
     if data[0] != VERSION:
         raise DataError(

@@ -17,7 +17,7 @@ import sys
 import time
 
 from samestep.storage import sources
-from samestep.system import opens
+from samestep.system import given_key, opens
 from samestep.system.linux import die_with
 from samestep.system.pools import overcommit
 from samestep.worker.leaving.signals import leave_sigterm_to_the_agent, listen
@@ -40,6 +40,7 @@ def main() -> None:
     if not os.environ.pop(_NEW_INTERPRETER, None):
         _run_template(program, int(agent), log)
     del os.environ[sources.VARIABLE]  # A process that the program starts is not part of this job.
+    given_key.take()  # Before the program can see it.
     opens.hide_from_children()
     program.link = int(os.environ["SAMESTEP_AGENT_FD"])
     os.set_inheritable(log, False)

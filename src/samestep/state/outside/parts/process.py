@@ -157,6 +157,11 @@ class Process(Frame):
         return {key: x for key, x in now.items() if not _is_same(x, first.get(key, ABSENT))}
 
 
+def is_mode(key: str) -> bool:
+    """Whether this part is a setting that names no file and no program."""
+    return key != "os.getcwd()" and (key in _SETTINGS | _TORCH or key.startswith(_LOGGER))
+
+
 def _is_same(one: Any, other: Any) -> bool:
     if type(one) is type(other) is tuple:
         return len(one) == len(other) and all(map(_is_same, one, other))
