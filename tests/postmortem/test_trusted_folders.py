@@ -110,7 +110,7 @@ HABITS = """
 losses.append({"step": n, f"loss/{n}": np.float32(n)}); means["a"].append(n)
 best, config["rate"], os.environ["PHASE"] = Best(f"best-{n}"), n, f"phase {n}"
 draws += rng.integers(99)
-if n == 99: report = shelf
+if n == 99: report = late = MARK = shelf
 """
 PLANTED = {
     "out": "out = 'ran'",
@@ -120,14 +120,15 @@ PLANTED = {
     "args.out": "args.out = 'ran'",
     "os.environ.MARK": "os.environ['MARK'] = 'ran'",
     "report": "report = shelf",
-    "best": "best = string.Template('ran')",
+    "late": "late = string.Template('ran')",
 }
 
 
 def test_their_data_goes_only_where_my_loop_writes(shell):
-    write(shell, before=SETTINGS, loop=HABITS + "\n".join(PLANTED.values()), after="print(best)")
+    after, plants = "print(out, hook, report, late)", "; ".join(PLANTED.values())
+    write(shell, before=SETTINGS, loop=f"{HABITS}if n == 1: {plants}", after=after)
     as_another_user(shell, *RUN, "--until", 8, "train.py", code=75)
-    write(shell, before=SETTINGS, loop=HABITS, after="print(best)")
+    write(shell, before=SETTINGS, loop=HABITS, after=after)
     names = re.search("would set (.*), outside", shell.run(*RUN, "train.py", code=2).err)[1]
     assert set(re.findall(r"`([\w.]+)", names)) == set(PLANTED)
 

@@ -125,7 +125,7 @@ def test_a_program_is_its_plain_twin_and_faults_change_no_bit(shell, name):
     if name in CARRIED:
         stopped = Run(shell, name, "stopped")
         stopped.run("--until", 11, code=75)
-        resumed = stopped.run()
+        resumed = stopped.run(env={"XDG_STATE_HOME": str(shell.folder / "a new container")})
         assert stopped.first_step() == 10
         np.testing.assert_array_equal(stopped.result(), unbroken.result())
         for rank in (0, 1) if name not in PRINT_A_LIBRARYS else ():

@@ -28,7 +28,7 @@ def words_of_loop(frames: Sequence[FrameType]) -> Words:
     todo: list[ast.AST] = [ast.Name(each, ast.Load()) for each in _CALLED_UNNAMED]
     functions = defaultdict(list)
     for file, tree in trees.items():
-        lines = [each.f_lineno for each in frames if each.f_code.co_filename == file]
+        lines = [each.f_lineno for each in frames if each.f_globals.get("__file__") == file]
         for node in ast.walk(tree):
             if isinstance(node, ast.For | ast.While | ast.FunctionDef):
                 is_running = any(node.lineno <= each <= (node.end_lineno or 0) for each in lines)
@@ -72,8 +72,8 @@ def _word(node: ast.AST) -> str:
     match node:
         case ast.Name(id=word) | ast.Attribute(attr=word):
             return word
-        case ast.Subscript(slice=ast.Constant(value=str(key))):
-            return key
+        case ast.Subscript(value=owner, slice=ast.Constant(value=str(key))):
+            return "os.environ." * (_word(owner) == "environ") + key
         case ast.Subscript(value=owner):
             return _word(owner)
     return ""

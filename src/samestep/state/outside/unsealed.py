@@ -1,8 +1,8 @@
 """Refuses carried data that may be a stranger's, if it could choose what the program runs.
 
 Numbers may go wherever the program has neither a text nor a function. Texts and objects may go only
-where the loop's own source writes. Functions go nowhere. Sealed data never comes here, so a needless
-refusal costs a job only in another home. See journal/trusting-a-folder.md.
+where the loop's own source writes. Functions go nowhere. Sealed data never comes here, so a
+needless refusal costs a job only in another home. See journal/trusting-a-folder.md.
 """
 
 from argparse import Namespace
@@ -20,7 +20,7 @@ from samestep.state.outside.census import Path
 from samestep.state.outside.changes import Change
 from samestep.state.outside.decoding import Decoder
 from samestep.state.outside.interpreter import CannotSave
-from samestep.state.outside.kinds import is_a, is_own_code
+from samestep.state.outside.kinds import attributes_of, is_a, is_own_code
 from samestep.state.outside.loop_words import Words
 from samestep.state.outside.parts import containers, process
 from samestep.state.outside.parts.base import BASES, KEYS, Items
@@ -71,7 +71,8 @@ def _fits(change: Change, decoder: "_Wary", finder: Finder, written: set[str]) -
     except Gone:
         return True  # Nothing is set.
     if kind is process.Process:
-        return process.is_mode(key) or key.rpartition(".")[2] in written
+        word = key if key.startswith("os.") else key.rpartition(".")[2]
+        return process.is_mode(key) or word in written
     if kind is containers.Random or key == KEYS:
         return True
     if key.startswith("__"):
@@ -85,12 +86,12 @@ def _fits(change: Change, decoder: "_Wary", finder: Finder, written: set[str]) -
 
 
 def _has_text(value: Any) -> bool:
-    """Or a function. `eval` and `pickle` would take an array of numbers in its place."""
+    """Or a function or an object. `eval` would take an array of numbers in place of a text."""
     if type(value) is Items or is_a(value, BASES):
         return any(map(_has_text, (value if type(value) is Items else Items(value)).all()))
     if is_a(value, np.ndarray):
         return value.dtype.kind in "OSU"
-    return is_a(value, _TEXTS) or callable(value)
+    return is_a(value, _TEXTS) or callable(value) or bool(attributes_of(value))
 
 
 class _Wary(Decoder):
