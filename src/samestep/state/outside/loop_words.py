@@ -14,6 +14,7 @@ from samestep.system.own_code import is_own_file
 
 _FILLING = {"add", "append", "appendleft", "extend", "insert", "put", "setdefault", "update"}
 _FILLING_ARGUMENT = {"heappush", "heappushpop", "heapreplace", "insort", "shuffle"}
+_CALLING_BACK = "register_", "defaultdict"  # A pass may call what these were given before it.
 _CALLED_UNNAMED = "forward", "__call__", "__iter__", "__next__", "__enter__", "__exit__"
 
 
@@ -36,6 +37,8 @@ def words_of_loop(frames: Sequence[FrameType]) -> Words:
                     todo += [node] * is_running
                 elif not is_running:
                     functions[node.name].append(node)
+            elif isinstance(node, ast.Call) and _word(node.func).startswith(_CALLING_BACK):
+                todo += node.args
     for top in todo:
         nodes = list(ast.walk(top))
         shared = {x for n in nodes if isinstance(n, ast.Global | ast.Nonlocal) for x in n.names}
