@@ -779,7 +779,8 @@ def test_what_a_replaced_worker_saves_does_not_pass_for_whole(program):
         ["new", 0, "blank", "enumerate", None, {"(1)": 5}],
     ],
 )
-def test_loading_imports_nothing_and_makes_only_data(program, node):
+def test_loading_imports_nothing_and_makes_only_data(program, node, monkeypatch):
+    monkeypatch.setenv("SAMESTEP_TRUST", "1")  # Or the broken seal would refuse it sooner.
     unbroken = program.write("x = [0]", "x[0] += 1").run()
     load = msgspec.msgpack.decode(unbroken.data[3][1:])
     load[1][0][3] = ["items", [node]]

@@ -46,6 +46,7 @@ def digests(function):
         "functools.partial(lambda part, scale: scale, scale=str(own))",
         "contextlib.ContextDecorator()(lambda part: own)",
         "Trainer().measure",
+        *(f"lambda part: {x}" for x in ("getattr(args, part.key)", "dict(**vars(args))")),
     ],
 )
 def test_a_value_that_the_function_reads_counts(function):

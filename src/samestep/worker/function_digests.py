@@ -7,6 +7,7 @@ unequal ones prove that their results differ. See journal/named-evaluations.md.
 import dis
 import gc
 import inspect
+from argparse import Namespace
 from array import ArrayType
 from collections.abc import Iterator
 from contextlib import suppress
@@ -14,7 +15,7 @@ from functools import cached_property, lru_cache, partial
 from itertools import chain, islice
 from mmap import mmap
 from pathlib import PosixPath
-from types import BuiltinMethodType, CodeType, FunctionType, MethodType, ModuleType
+from types import BuiltinMethodType, CodeType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any
 
 import msgspec
@@ -43,6 +44,7 @@ _SCALARS = {type(None), bool, int, float, str, bytes}
 _BUFFERS = np.ndarray, bytearray, ArrayType, memoryview, mmap
 _WRAPPERS: dict[type, str] = dict.fromkeys((staticmethod, classmethod), "__func__")
 _WRAPPERS |= {BuiltinMethodType: "__self__", cached_property: "func"}
+_ANY_ATTRIBUTE = {"getattr", "vars", "__dict__", "asdict", "astuple", "attrgetter"}
 _RANK_NAMES = {"rank", "RANK", "LOCAL_RANK"}
 
 
@@ -219,7 +221,11 @@ class _WholeWalk(_Walk):
             classes = (owner if is_a(owner, type) else type(owner)).__mro__
             tables: list[Any] = [*map(vars, filter(is_own_code, classes))]
             tables += [] if is_a(owner, type) else [attributes_of(owner)]
-            for name in sorted(self.names.intersection(chain(*map(list, tables))) - followed):
+            wanted = self.names.intersection(chain(*map(list, tables)))
+            is_plain = is_a(owner, SimpleNamespace | Namespace) or is_own_code(type(owner))
+            if is_plain and self.names & _ANY_ATTRIBUTE:
+                wanted |= {x for x in attributes_of(owner) if type(x) is str and x[:1] != "_"}
+            for name in sorted(wanted - followed):
                 followed.add(name)
                 self.found.append((at, ascii(name)))
                 self._todo += (each.get(name) for each in tables if name in each)
