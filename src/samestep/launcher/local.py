@@ -22,11 +22,11 @@ from samestep.launcher.progress import Progress
 from samestep.launcher.run_folder import RunFolder
 from samestep.launcher.supervisor import RunResult, Service, Supervisor
 from samestep.launcher.unreadable import coordinators_to_start
-from samestep.storage import seals
 from samestep.storage.checkpoints import FOLDER, Checkpoints
 from samestep.storage.rollback_guard import remove_note
 from samestep.storage.run_files import Note
 from samestep.storage.tenancy import require_own_shared
+from samestep.system import seals
 from samestep.system.linux import die_with
 from samestep.transport.access import read_secret
 

@@ -3,7 +3,6 @@
 Each note is an empty file, named by a digest. See journal/trusting-a-folder.md.
 """
 
-import os
 from collections.abc import Sequence
 from contextlib import suppress
 from hashlib import sha256
@@ -12,6 +11,7 @@ from pathlib import Path
 import msgspec
 
 from samestep.core.entries import SourceFile, Start
+from samestep.system.seals import home_folder
 
 
 def note_as_own(job: int, start: Start, files: Sequence[SourceFile]) -> None:
@@ -27,12 +27,6 @@ def is_own(job: int, start: Start, files: Sequence[SourceFile] = ()) -> bool:
     with suppress(OSError, RuntimeError):
         return _note(job, start, files).exists()
     return False
-
-
-def home_folder() -> Path:
-    """Raises `RuntimeError` if the user has no home."""
-    given = Path(os.environ.get("XDG_STATE_HOME", ""))
-    return (given if given.is_absolute() else Path.home() / ".local/state") / "samestep"
 
 
 def _note(job: int, start: Start, files: Sequence[SourceFile]) -> Path:

@@ -1,4 +1,4 @@
-"""The key of `storage.seals`, as a parent gives it. A worker loads this before the program."""
+"""The key of `seals.py`, as a parent gives it. A worker loads this before the program."""
 
 import os
 from functools import cache

@@ -41,7 +41,7 @@ from samestep.state.outside.samples import Sampler
 from samestep.state.outside.saved import Saved
 from samestep.state.outside.timings import Timings
 from samestep.state.outside.unsealed import require_harmless
-from samestep.storage import seals
+from samestep.system import seals
 
 _LARGE_BYTES = 256 << 20
 

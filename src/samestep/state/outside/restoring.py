@@ -33,7 +33,7 @@ class Load(msgspec.Struct, array_like=True):
     left: list[str]  # See `Search`.
     program: int = 0  # A digest of its source.
     borrowed: list[str] = []  # The names that it took from other ranks, and has not changed since.
-    seal: bytes = b""  # Of all that comes before it, so it stays last. See `storage.seals`.
+    seal: bytes = b""  # Of all that comes before it, so it stays last. See `system.seals`.
 
     def by_name(self) -> dict[str, list[Change]]:
         found = defaultdict(list)

@@ -13,9 +13,9 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import cache
 from hashlib import sha256
+from pathlib import Path
 from tempfile import NamedTemporaryFile
 
-from samestep.storage.own_jobs import home_folder
 from samestep.system import given_key
 
 TRUST_VARIABLE = "SAMESTEP_TRUST"
@@ -23,6 +23,12 @@ _NAME_BYTES, _KEY_BYTES = 8, 32
 BLANK = bytes(_NAME_BYTES + 32)  # A seal is its key's name, and an HMAC.
 _OWN = "own"  # The name of the key for jobs with no secret of the user's.
 _PATIENCE_S = 10.0  # With a home that hangs.
+
+
+def home_folder() -> Path:
+    """Raises `RuntimeError` if the user has no home."""
+    given = Path(os.environ.get("XDG_STATE_HOME", ""))
+    return (given if given.is_absolute() else Path.home() / ".local/state") / "samestep"
 
 
 def hand_down(secret: bytes | None) -> None:
