@@ -421,3 +421,12 @@ Only `test_an_added_machine_has_the_data_that_its_step_function_reads` failed. I
 | `test_an_object_that_comes_to_hold_more_than_data_is_named_at_a_resume` | It pinned a line in the log and no loss. It is now `..._is_lost`, asks for the refusal, and has three cases |
 | `test_a_c_librarys_own_memory_survives_a_resume`, and the descriptor in `test_data_that_c_code_holds_is_kept` | They are no longer expected to fail. The first has a twin with no flag, which is |
 | `tests/open/test_late_data.py`, and one case of `test_data_in_libraries.py` | Strict xfails that now pass. The first has moved unchanged to `test_first_changes.py`, and a case that is still open takes its place |
+
+## Seals on carried data
+
+| Test | Why it changed | Now |
+| --- | --- | --- |
+| `test_their_carried_data_enters_my_script_only_with_trust` | The worker refuses, as in a resume, and names the variable where the command named the step | It wants `report` in place of `step 4`. The exit code and the marker are as before |
+| `test_a_resume_with_my_script_calls_nothing_of_theirs` | It was an expected failure | It also wants exit 2, twice, and tries a fork, plain `python` and `--trust` |
+| `test_loading_imports_nothing_and_makes_only_data` | It alters saved data, which now breaks the seal | It states trust, so the decoder meets the same nodes, with the same assertions |
+| `test_a_program_is_its_plain_twin_and_faults_change_no_bit` | Nothing resumed these programs with no seal | The resume of `stopped` has a new home. That of `broken` keeps the old one |

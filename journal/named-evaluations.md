@@ -38,4 +38,4 @@ The price is that of the first option above: a function that names its rank is c
 
 ## What it misses
 
-Differences that the digest does not see: in a GPU's tensor, a file, a set, or inside a library. See `bugs/named-functions-agree-on-the-sample.md`.
+Differences that the digest does not see: in a file that is opened, a server, or inside a library. See `bugs/named-functions-agree-on-the-sample.md`.

@@ -1,4 +1,4 @@
-# Two functions under one name could be mixed if they agreed on one part (fixed in part)
+# Two functions under one name could be mixed if they agreed on one part (fixed, but for a limit of the manual)
 
 **Found by** reasoning about the fix in `../named-evaluations.md`.
 
@@ -37,6 +37,27 @@ The Trainer's check in each step keeps the cheap sample, as `sampled_digest`. A 
 
 These are single runs on a busy host.
 
-**What is only costly.** A mapped file is not read. Nor are the attributes of an object, or the cells of a function, beyond the first 256 items of a container, or the first 8 once 20,000 values have been met. The walk ends at a depth of 12.
+**What was only costly.** A mapped file was not read. Nor were the attributes of an object, or the cells of a function, beyond the first 256 items of a container, or the first 8 once 20,000 values had been met. The walk ended at a depth of 12.
 
 **Test.** `test_all_of_a_large_value_counts_and_so_does_what_follows_it`.
+
+## The costly rest
+
+The walk now has no depth, and follows every item. It reads a mapped file of up to 256 MiB, through `/proc/self/mem`, so a file that was cut short cannot crash it. A larger shared mapping counts by its machine, inode and offset.
+Where something is left unread, the digest takes in the rank, so that rank shares no part: past 250,000 values, in a large private mapping, or in a tensor with no plain memory.
+
+Writing the tests showed more that was missed, and is now read: an object that is met before the code that names its attribute, an array's shape, buffers, enums, ranges, complex numbers,
+static methods, `__getitem__`, the owner of `table.get`, and which of a library's functions a variable holds.
+
+| The function reaches | CPU time for each named call |
+| --- | --- |
+| An array of 1 GiB | 150 ms |
+| A mapped file of 200 MiB | 78 ms |
+| 500,000 dicts | 149 ms |
+| 20,000 small arrays | 562 ms |
+| 100,000 objects | 2.3 s |
+
+These are single runs on a busy host. What lies outside the program's values is now [a limit of the manual](../../docs/evaluation.md#limits), and the test with a file stays as an expected failure.
+Code that can compute an attribute's name, by `getattr`, `vars` or the like, has every public attribute of the program's plain objects followed.
+
+**Tests.** `test_nothing_that_can_be_read_is_left_out`, `test_a_mapped_file_counts`, `test_ranks_share_nothing_if_a_value_is_left_unread`, `test_two_functions_that_differ_only_in_a_mapped_file_are_stopped`.
