@@ -154,7 +154,7 @@ def write_a_carried_call(shell, loop=""):
 def test_the_secret_or_the_home_shows_that_a_job_is_mine(shell, command, changed, code):
     write_a_carried_call(shell)
     host, port = shell.address().split(":")
-    line = RUN if command == "run" else ("launch", "--dir", "run", "--hosts", host, "--port", port)
+    line = RUN if command == "run" else ("launch", *RUN[1:], "--hosts", host, "--port", port)
     env = {"XDG_STATE_HOME": str(shell.folder / "home"), "SAMESTEP_SECRET": "a secret of this test"}
     shell.run(*line, "--until", 8, "train.py", env=env, code=75)
     env = {name: value + "2" * (changed in (name, "both")) for name, value in env.items()}
