@@ -18,6 +18,8 @@ Plain `python` finishes its job and replaces itself. Reading `job.first_step` or
 have such a place or an exit. It acts at the first instruction from which no jump, handler or caller leads to one. Any doubt makes it say nothing, and the skip is then found where the job's `with` ends.
 So this reader of source chooses no state: it only brings forward what would happen at the end. Its mistake would be an exit 2 or a needless start.
 That takes a program which passes one loop by, and reaches another through `getattr` or an installed library.
+An independent test showed that one loop was enough: `model.train()` passed for the call of a method `train`, which `getattr` then chose. So a method is not followed if the program computes
+the name of an attribute, and the watch ends once a call has turned out to be a namesake's.
 
 | Option | Why not |
 | --- | --- |

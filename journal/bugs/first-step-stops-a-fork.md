@@ -1,4 +1,4 @@
-# A fork stopped a correct program that notes `job.first_step` (fixed)
+# A fork stopped a correct program that notes `job.first_step` (fixed in part)
 
 **Found by** following up two tests that had been made to promise less. Both cases pass at efea05b5.
 
@@ -10,5 +10,7 @@
 | Has no step left | 1 | The read loads the last state, so the loop must go back a step, and a fork cannot replay its parent's |
 
 **Fix.** A fork [keeps its parent's checkpoint of step 0](../skipping-the-loop.md), and the read no longer loads anything. A fork that an earlier release made still lacks that checkpoint.
+
+**What is left.** A fork with no step left exits 1 if the program skips its loop and carries data. Only the loop restores that, and the fork has no step to go back to. It is an expected failure.
 
 **Test.** `tests/interface/test_first_step_in_forks.py`.

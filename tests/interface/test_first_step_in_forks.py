@@ -3,7 +3,8 @@
 import pytest
 
 from tests.interface.small_jobs import result, run, write
-from tests.interface.test_carried_data import with_preamble
+from tests.interface.test_carried_data import edit, with_preamble
+from tests.interface.test_no_step_left import GUARDS, LOOP
 from tests.interface.test_other_first_state import write_unseeded
 
 pytestmark = pytest.mark.slow
@@ -32,3 +33,12 @@ def test_a_fork_of_a_fork_has_the_first_weights_and_never_begins_from_them(shell
     for path in shell.folder.glob("fork/**/step-000000006-*"):
         path.unlink()
     assert "forked at step 6" in run(shell, workers=1, folder="fork", code=1).err
+
+
+@pytest.mark.xfail(strict=True, reason="first-step-stops-a-fork")
+def test_a_fork_with_no_step_left_may_skip_its_loop_though_it_carries_data(shell):
+    write(shell, before="seen = []", loop="seen.append(n)", after="print('seen', len(seen))")
+    edit(shell, LOOP, GUARDS["a rest"])
+    run(shell, workers=1)
+    shell.run("fork", "run", "--at", 12, "--dir", "fork")
+    assert "seen 12" in run(shell, workers=1, folder="fork").out

@@ -30,6 +30,8 @@ SEEN = {
 }
 # Each passes one loop by, and then takes its steps in another way.
 PASSED = f"if done:\n  {LOOP}\n"
+NAMESAKE = "import operator\nname, other = 'fit', Options(fit=int)"
+METHOD = f"{NAMESAKE}\nclass T:\n def fit(self):\n  {LOOP}"
 OTHER_WAYS = {
     "a second loop": ("", PASSED + LOOP),
     "a handler": ("", f"{PASSED}try: sys.exit(0)\nexcept SystemExit:\n  {LOOP}"),
@@ -47,6 +49,8 @@ OTHER_WAYS = {
         "def w(x):\n  if done: sys.exit()\n  yield from x",
         "for _ in w(job.steps(0)): break",
     ),
+    "getattr": (METHOD, "if done: other.fit()\ngetattr(T(), name)()"),
+    "a library's choice": (METHOD, "other.fit()\noperator.methodcaller(name)(T())"),
     "a long preamble": ("", f"for _ in range(20_000): pass\n{LOOP}"),
 }
 

@@ -75,6 +75,10 @@ class File:
         roots = (each.partition(".")[0] for each in self.imports.values())
         return isinstance(node, ast.Name) or root in roots
 
+    def chooses_attributes(self) -> bool:
+        calls = filter(None, map(self.call_of, self.reads("getattr")))
+        return any(not isinstance(x, ast.Constant) for call in calls for x in call.args[1:2])
+
     def scope(self, node: ast.AST) -> ast.FunctionDef | ast.Module:
         while not isinstance(node := self.parents[node], ast.FunctionDef | ast.Module):
             if isinstance(node, _OTHER_SCOPES):
@@ -185,8 +189,11 @@ class Sites:
         reads = [(other, x) for other, x in found if is_method or other.is_of_module(x)]
         if is_running and gives is _Gives.STEPS:  # It has been called, as by `app.run(main)`.
             reads = [(other, x) for other, x in reads if other.call_of(x)]
-        elif scope.decorator_list or name.startswith("__") or not reads:
-            raise Hidden
+        else:
+            choosers = (x.chooses_attributes() for x in self._files_with(b"getattr"))
+            has_other_callers = name.startswith("__") or (is_method and any(choosers))
+            if scope.decorator_list or has_other_callers or not reads:
+                raise Hidden
         for other, each in reads:
             self._follow_call(other, each, gives)
 

@@ -1,7 +1,6 @@
 """Follows a program from `join` to its loop, and says when no way leads there any more.
 
-It never says so of a program that can still ask for a step. If the source hides the loop, it says
-nothing at all. See journal/skipping-the-loop.md.
+If the source hides the loop, it says nothing at all. See journal/skipping-the-loop.md.
 """
 
 import dis
@@ -40,7 +39,8 @@ class _Ways:
         self.asks = {at for at in heads if places[at].lineno in file.for_lines}
         self.asks |= {at for at in ends if ends[at] in file.asks}
         self.enters = {at for at in ends if file.calls.get(ends[at]) in functions}
-        sites = self.asks | {at for at in ends if ends[at] in file.runs}
+        self.runs = {at for at in ends if ends[at] in file.runs}
+        sites = self.asks | self.runs
         exits = {at: file.exits[ends[at]] for at in ends if ends[at] in file.exits}
         self.decides = bool(sites or exits)
         usual, raising = jumps_in(code)
@@ -65,6 +65,7 @@ class Watch:
         self._on_skip, self._tracing = on_skip, Tracing(self._event)
         self._ways: dict[tuple[str, CodeType], _Ways | None] = {}
         self._events_left = 0
+        self._awaits_runner = False  # If none comes, the call was a namesake's: `model.train()`.
 
     def start(self, texts: Mapping[str, bytes], directory: str) -> None:
         """Call it inside `join`. `texts` are by path, and Python began in `directory`."""
@@ -126,7 +127,7 @@ class Watch:
 
     def _event(self, frame: FrameType, event: str, _argument: Any) -> None:
         self._events_left -= 1
-        if self._events_left < 0 or os.getpid() != self._pid:
+        if self._events_left < 0 or self._awaits_runner or os.getpid() != self._pid:
             return self.stop()
         if event != "opcode":
             return None
@@ -143,6 +144,7 @@ class Watch:
                 self.stop()
                 name = os.path.basename(frame.f_code.co_filename)
                 return self._on_skip(f"{name}:{frame.f_lineno}")
+        self._awaits_runner = ways.at(frame) in ways.runs
         if ways.at(frame) in ways.enters and sys.getprofile() is None:
             sys.setprofile(self._called)
         return None
@@ -153,4 +155,5 @@ class Watch:
             sys.setprofile(None)
             with suppress(Hidden):
                 if (ways := self._ways_of(frame)) and ways.decides:
+                    self._awaits_runner &= not ways.to_loop
                     self._trace(frame)
