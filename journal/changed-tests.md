@@ -390,6 +390,9 @@ It was independent of each of these.
 | Test | Change |
 | --- | --- |
 | `Passes.require_none_dropped` | A view with a survivor may now report a lost pass, of the survivor's rank alone. The expected failure at seed 8100209 of `forks` became a story, and the seed joined those that once failed |
+| `test_a_host_that_comes_while_the_last_job_runs_is_refused` | Stricter. Its expected failure passes, each difference is tried alone, and the refusal must name the other launch |
+| `running` in `test_newcomers.py`, and `test_an_odd_machine_that_returns_first_does_not_change_the_program` | Their odd machines have another script's path or `--seed`, which `launch` now refuses before the checks under test. All machines now give one `--job-name`. No assertion, limit or seed changed |
+| `test_a_launch_that_shares_one_coordinators_address_does_not_join_that_job` | The second launch had other arguments too, and was refused for those. It now differs in its coordinators alone |
 
 ## A search for tests that fail by chance
 

@@ -27,6 +27,6 @@ compares the job's id with the claims in its own folders before it reports an en
 
 **Cost.** A coordinator that restarts or reconnects after the halt no longer catches up, and does not count towards a spent one's majority. A host that has not heard the end by then reads it in the shared folder, or exits 69.
 
-**Still open.** `early-host-joins-the-job-before`.
+**Later.** `early-host-joins-the-job-before` names a run by its command after all. That replaced the look at the shared folder's claim.
 
 **Tests.** `tests/launcher/test_sweep.py`. The one for pools with their own coordinators passed before the fix too.

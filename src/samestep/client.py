@@ -24,6 +24,7 @@ from msgspec.structs import replace
 from samestep.coordinator.status import recorded
 from samestep.core.entries import Run
 from samestep.core.errors import JobFailed, Unavailable, UsageError
+from samestep.core.launches import Launch
 from samestep.core.messages.agents import Accepted, Drain, ResizeRequest, RunRequest, StopRequest
 from samestep.core.messages.seats import ReplaceRequest, Replacing, Summons
 from samestep.core.messages.status import (
@@ -79,8 +80,10 @@ class Client:
         crowd: int = 1,
         seats: Seats | None = None,
         new_host: str = "",
+        *,
+        launch: Launch | None = None,
     ) -> None:
-        self.new_host = new_host  # As in `StatusRequest`.
+        self.new_host, self._launch = new_host, launch  # As in `StatusRequest`.
         self.repeat_s = max(_REPEAT_S, crowd / _CROWDS_REPEATS)
         self.seats, self._secret = seats or Seats.of(addresses), secret
         self._peers = list(map(self._dial, addresses))
@@ -201,7 +204,7 @@ class Client:
     def _question(
         self, serial: int, *, full: bool = True, with_report: bool = True
     ) -> StatusRequest:
-        return StatusRequest(serial, full, with_report, self.new_host)
+        return StatusRequest(serial, full, with_report, self.new_host, self._launch)
 
     def _dial(self, address: str) -> RedialingLink:
         loop, hello = asyncio.get_running_loop(), partial(self._question, AT_THE_END, full=False)
@@ -225,7 +228,7 @@ class Client:
             self._report = self._end or message
         else:
             self.words[message.coordinator.address] = message
-            if message.leads:
+            if message.leads and not message.other_job:
                 self.has_leader, self.leaders_word, self.unled_since = True, message, None
         self._news.set()
 

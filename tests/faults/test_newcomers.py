@@ -43,7 +43,9 @@ def is_turned_away(pool, why, **oddity):
 
 
 def running(make, **program):
-    pool = make(Pool, pool="2-3", program=ENDLESS | program, checkpoint_every=1).start()
+    """Its name lets machines with another script's path or other arguments come this far."""
+    options = {"pool": "2-3", "checkpoint_every": 1, "job_name": "one"}
+    pool = make(Pool, program=ENDLESS | program, **options).start()
     pool.add(), pool.add()
     pool.status(lambda status: status.committed_steps > 3)
     return pool

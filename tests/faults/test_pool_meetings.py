@@ -151,7 +151,7 @@ def test_a_job_goes_from_a_pool_to_run_and_back(make, fault_free):
 
 
 def test_an_odd_machine_that_returns_first_does_not_change_the_program(make, fault_free):
-    pool = make(OwnPool, pool="1-2", workers=2, program=ENDLESS, checkpoint_every=1)
+    pool = make(OwnPool, pool="1-2", workers=2, program=ENDLESS, checkpoint_every=1, job_name="one")
     pool.add()
     has_saved(pool)
     pool.kill_hosts(*pool.agents)

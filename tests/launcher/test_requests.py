@@ -36,7 +36,7 @@ def test_a_second_launch_on_the_same_hosts_is_refused(shell):
 def test_a_launch_that_shares_one_coordinators_address_does_not_join_that_job(shell):
     first = Hosts(shell, "a", "--coordinators", 1, *shell.endless)
     first.reach(3)
-    second = launch(shell, (first, "axy"), "x", "second", shell.script)
+    second = launch(shell, (first, "axy"), "x", "second", *shell.endless)
     assert "belongs to a job with other coordinators" in second.ends_with(2).err
     assert not list(shell.folder.glob("second/agent-*/samestep.job"))
     first.kill()

@@ -1,9 +1,18 @@
 """Two jobs follow each other on the same hosts and ports, and each host goes on at its own pace."""
 
+import signal
+from contextlib import suppress
+
 import pytest
 
 from samestep.client import Target
+from samestep.core.entries import View, decode
+from samestep.core.errors import DataError
+from samestep.launcher.run_folder import RunFolder
+from samestep.storage.archive import Archive
+from samestep.storage.ledger import most_advanced_log
 from samestep.storage.run_files import RunFiles
+from samestep.system.lock import is_locked
 from tests.launcher.hosts import network_of_this_process
 from tests.launcher.test_hosts_with_faults import with_hook
 
@@ -40,10 +49,11 @@ if "launch" in sys.orig_argv and "A0" in sys.orig_argv:
 class Sweep:
     """Job A waits in step 5, and its first host's coordinators stay until they may leave."""
 
-    def __init__(self, shell, hosts, *options, shared=False, pool=False):
+    def __init__(self, shell, hosts, *options, shared=False, pool=False, timeout_s=60):
         self._shell, self._shared = shell, shared or pool
         self.hosts = [f"{network_of_this_process()}.{at + 1}" for at in range(hosts)]
         self._options = *options, *(() if pool else ("--hosts", ",".join(self.hosts)))
+        self._options += "--machine-timeout", timeout_s
         self.target = Target(None, (f"{self.hosts[0]}:29610",), shell.secret.encode())
         (shell.folder / "secret").write_text(shell.secret)
         shell.environment["SAMESTEP_SECRET_FILE"] = "secret"
@@ -51,19 +61,19 @@ class Sweep:
         (shell.folder / "other.py").write_text(PROGRAM)
         shell.environment |= with_hook(shell, LINGER)
 
-    def launch(self, job, *places, script="job.py"):
+    def launch(self, job, *places, script="job.py", argument=None, name=None, until=None):
         shared = ("--checkpoint-dir", f"shared-{job}") if self._shared else ()
         line = (
             "launch",
             *self._options,
             *shared,
+            *(("--until", until) if until else ()),
+            *(("--job-name", name) if name else ()),
             "--no-self-test",
-            "--machine-timeout",
-            60,
             "--host",
         )
         return [
-            self._shell.start(*line, self.hosts[at], "--dir", f"{job}{at}", script, job)
+            self._shell.start(*line, self.hosts[at], "--dir", f"{job}{at}", script, argument or job)
             for at in places
         ]
 
@@ -89,6 +99,21 @@ class Sweep:
 
 def has_ended(command):
     return command.process.poll() is not None
+
+
+def has_a_view(shared):
+    with suppress(DataError):  # The leader may be merging its files.
+        return any(isinstance(decode(each), View) for each in Archive(shared).read())
+
+
+def is_refused(shell, sweep, command, folder="B1", agents=1):
+    """Its host must have got nothing of job A, which waits in step 5."""
+    shell.until(lambda: has_ended(command) or len(sweep.target.status(120).agents) > agents)
+    assert has_ended(command) and not command.out
+    assert not [*(shell.folder / folder).glob("agent-*/.lock")]
+    ledgers = RunFolder(shell.folder / folder).ledgers()
+    assert not (ledgers and list(most_advanced_log(ledgers).payloads))
+    return "is another job" in command.ends_with(2).err
 
 
 @pytest.mark.parametrize("shared", [False, True])
@@ -158,20 +183,89 @@ def test_a_pools_machine_does_not_report_the_job_that_its_coordinators_have_fini
     coordinator.process.wait()
 
 
-OPEN = pytest.mark.xfail(reason="journal/bugs/early-host-joins-the-job-before.md")
-
-
 @pytest.mark.parametrize(
-    ("script", "shared"),
-    [("job.py", True), ("other.py", False), pytest.param("job.py", False, marks=OPEN)],
+    ("name", "other", "shared", "words"),
+    [
+        (None, {}, True, "`job.py A`"),
+        (None, {}, False, "`job.py A`"),
+        (None, {"script": "other.py", "argument": "A"}, False, "`job.py A`"),
+        (None, {"argument": "A"}, True, "shared-A"),
+        ("first", {"argument": "A", "name": "second"}, False, "--job-name first"),
+    ],
+    ids=["both", "arguments", "script", "shared folder", "name"],
 )
-def test_a_host_that_comes_while_the_last_job_runs_is_refused(shell, script, shared):
+def test_a_host_that_comes_while_the_last_job_runs_is_refused(shell, name, other, shared, words):
     sweep = Sweep(shell, 2, "--coordinators", 1, "--spares", 1, shared=shared)
-    [first] = sweep.launch("A", 0)
+    [first] = sweep.launch("A", 0, name=name)
     shell.status_when(lambda now: now.committed_steps > 5, sweep.target)
-    [early] = sweep.launch("B", 1, script=script)
-    shell.until(lambda: has_ended(early) or len(sweep.target.status(120).agents) == 2)
+    [early] = sweep.launch("B", 1, **other)
+    assert is_refused(shell, sweep, early) and words in early.err
     sweep.allow("go on", "leave")
     first.ends_with(0)
-    assert "is another job" in early.ends_with(2).err
-    assert not (shell.folder / "B1/agent-1/.lock").exists()
+
+
+def test_a_host_that_still_has_a_seat_in_the_last_job_copies_no_ledger(shell):
+    sweep = Sweep(shell, 2)  # The first host has two of the three seats.
+    seats = tuple(f"{sweep.hosts[at % 2]}:{29610 + at}" for at in range(3))
+    sweep.target = Target(None, seats, shell.secret.encode())
+    first, lost = sweep.launch("A", 0, 1)
+    shell.status_when(lambda now: now.committed_steps > 5, sweep.target)
+    lost.process.send_signal(signal.SIGINT)
+    lost.ends_with(130)
+    shell.until(lambda: not is_locked(shell.folder / "A1/coordinator-1"))
+    assert is_refused(shell, sweep, *sweep.launch("B", 1), agents=2)
+    sweep.allow("go on", "leave")
+    for each in *sweep.launch("A", 1), first:
+        each.ends_with(0)
+    sweep.check_second_job(sweep.launch("B", 0, 1))
+
+
+def test_hosts_with_their_own_arguments_begin_a_job_only_under_one_name(shell):
+    sweep = Sweep(shell, 2)
+    (shell.folder / "job.py").write_text(PROGRAM.replace("sys.argv[1]", "sys.argv[1][0]"))
+    [waiting] = sweep.launch("B", 0, argument="B-0.log")
+    told = sweep.launch("B", 1, argument="B-1.log")[0].ends_with(2).err
+    assert all(each in told for each in ("`job.py B-0.log`", "`job.py B-1.log`", "--job-name"))
+    waiting.process.terminate()
+    waiting.ends_with(75)
+    named = [sweep.launch("B", at, argument=f"B-{at}.log", name="one")[0] for at in (0, 1)]
+    sweep.check_second_job(named)
+
+
+@pytest.mark.parametrize("has_begun", [False, True])
+@pytest.mark.parametrize("standing", [False, True])
+def test_a_machine_with_other_arguments_stays_out_of_a_pool(shell, standing, has_begun):
+    address = f"{network_of_this_process()}.1:29610"
+    sizes = "1-2" if has_begun else "2-2"
+    sweep = Sweep(
+        shell, 2, "--pool", sizes, "--coordinators", address if standing else 1, pool=True
+    )
+    own = "--listen", address, "--coordinators", address, "--checkpoint-dir", "shared-A"
+    coordinator = standing and shell.start("coordinator", *own, "--dir", "ledger")
+    machines = sweep.launch("A", 0)
+    shell.status_when(lambda now: now.agents and now.committed_steps >= 6 * has_begun, sweep.target)
+    assert is_refused(shell, sweep, *sweep.launch("A", 1, argument="B"), folder="A1")
+    machines += sweep.launch("A", 1)
+    shell.status_when(lambda now: len(now.agents) == 2, sweep.target)
+    sweep.allow("go on", "leave")
+    for each in machines:
+        each.ends_with(0)
+    if coordinator:
+        coordinator.process.terminate()
+        coordinator.process.wait()
+
+
+def test_an_empty_pool_takes_other_arguments_only_after_a_stop(shell):
+    sweep = Sweep(shell, 2, "--pool", "1-1", "--coordinators", 1, pool=True, timeout_s=2)
+    (shell.folder / "job.py").write_text(PROGRAM.replace("sys.argv[1]", "sys.argv[1][0]"))
+    sweep.allow("leave")
+    [lost] = sweep.launch("A", 0, until=8)
+    shell.status_when(lambda now: now.committed_steps > 5, "A0")
+    shell.until(lambda: has_a_view(shell.folder / "shared-A"))
+    lost.process.send_signal(signal.SIGINT)
+    lost.ends_with(130)
+    sweep.allow("go on")
+    assert "`job.py A`" in sweep.launch("A", 1, argument="A2")[0].ends_with(2).err
+    sweep.launch("A", 0, until=8)[0].ends_with(75)
+    shell.run("resume", "--checkpoint-dir", "shared-A")
+    sweep.launch("A", 1, argument="A2")[0].ends_with(0)

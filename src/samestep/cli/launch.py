@@ -43,6 +43,13 @@ def launch(
         int, Option(min=1, max=65531, help="The first coordinator's port. The others' follow.")
     ] = 29610,
     secret_file: SecretFile = None,
+    job_name: Annotated[
+        str | None,
+        Option(
+            metavar="NAME",
+            help="Hosts with this name are one job, even if their arguments or paths differ.",
+        ),
+    ] = None,
 ) -> None:
     """Run this machine's share of a job on a cluster, and restart whatever dies."""
     if options.pool:
@@ -50,7 +57,7 @@ def launch(
         is_typed = source is not None and source.name == "COMMANDLINE"
         options.refuse_beside_pool(hosts=hosts if is_typed else None, spares=spares or None)
         given = int(coordinators) if coordinators.isdecimal() else split_addresses(coordinators)
-        join_pool(options, folder, given, host, port, secret_file).exit()
+        join_pool(options, folder, given, host, port, secret_file, job_name=job_name).exit()
     if hosts is None:
         raise UsageError("name the machines with --hosts, or give --pool LEAST-MOST")
     if not coordinators.isdecimal():
@@ -66,6 +73,7 @@ def launch(
         coordinators=int(coordinators),
         port=port,
         secret_file=secret_file,
+        job_name=job_name,
     )
     # The first machine reports how the job ended. Any other reports only what its agent has not.
     if place == 0 or end.status is None or end.is_untold:

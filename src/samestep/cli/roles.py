@@ -42,6 +42,9 @@ def coordinator(
     launched: Annotated[
         bool, Option("--launched", hidden=True, help="A launcher is about to open a run.")
     ] = False,
+    launch: Annotated[
+        str, Option(hidden=True, help="What its launcher was given, in JSON.")
+    ] = "null",
     former: Annotated[
         Path | None,
         Option("--former-checkpoint-dir", hidden=True, help="The last run's shared folder."),
@@ -63,6 +66,7 @@ def coordinator(
     log_as(_name("coordinator", folder), verbose=verbose)
     # Each role is imported only when it is run, so that neither waits for the other's imports.
     from samestep.coordinator.main import serve
+    from samestep.core.launches import Launch
     from samestep.core.seats import Seats
     from samestep.protocol.consensus.messages import Heritage
 
@@ -75,6 +79,7 @@ def coordinator(
         remembered=remembered,
         former=former and locate(former),
         launched=launched,
+        launch=msgspec.json.decode(launch, type=Launch | None),
         heritage=msgspec.json.decode(heritage, type=Heritage | None),
         seats=msgspec.json.decode(seats, type=Seats | None) or Seats.of(addresses),
     )

@@ -13,6 +13,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from samestep.coordinator.launches import Launches
 from samestep.coordinator.replica import Replica
 from samestep.coordinator.seating import Seating
 from samestep.coordinator.shared_history import GOOD, SharedFolder, SharedHistory
@@ -31,6 +32,7 @@ from samestep.core.entries import (
     View,
 )
 from samestep.core.errors import Exit, UsageError
+from samestep.core.launches import Launch
 from samestep.core.messages.agents import (
     Accepted,
     Busy,
@@ -85,7 +87,7 @@ _REFUSAL_S = 5.0  # How long it tells every launcher that asks why it refuses, b
 _PAGE_ENTRIES = 512  # Few enough that commits and heartbeats pass between two pages.
 _READ_ENTRIES = 32
 _Request = RunRequest | StopRequest | FarStop | ResizeRequest | Drain | ReplaceRequest
-_Inbound = Message | ToLeader | StatusRequest | PageRequest | Knock | Offer | _Request
+_Inbound = Message | ToLeader | StatusRequest | PageRequest | Knock | Offer | Launch | _Request
 
 
 def serve(
@@ -98,6 +100,7 @@ def serve(
     remembered: bool,
     former: Location | None,
     launched: bool,
+    launch: Launch | None,
     heritage: Heritage | None,
     seats: Seats,
 ) -> None:
@@ -121,6 +124,7 @@ def serve(
             secret,
             shared,
             launched=launched,
+            launch=launch,
             heritage=heritage,
             seats=seats,
         )
@@ -159,6 +163,7 @@ class Coordinator:
         shared: SharedFolder | None = None,
         *,
         launched: bool = False,
+        launch: Launch | None = None,
         heritage: Heritage | None = None,
         seats: Seats | None = None,
     ) -> None:
@@ -175,6 +180,7 @@ class Coordinator:
         self._resizers: list[tuple[Link, int]] = []  # In the order of their entries, with sizes.
         # The run that was last asked for. A launcher is about to say which that is.
         self._launched, self._launched_for = launched, inf if launched else 0
+        self._launches = Launches(launch, self._history)
         self._watchers = Watchers(
             loop,
             address,
@@ -182,7 +188,7 @@ class Coordinator:
             lambda: self._shared_name,
             expects_run=lambda: self._history.runs.number < self._launched_for,
             entries=lambda: self._history.length,
-            command=lambda: self._history.start.command if self._history.start else (),
+            launch=self._launches.of_job,
         )
         self._last_sent: tuple[FromLeader | None, bytes] = None, b""
         self.replica = Replica(
@@ -194,6 +200,7 @@ class Coordinator:
             listener=self,
             heritage=heritage,
             seats=seats,
+            launch=launch,
         )
         self._seating = Seating(address, self.replica, self.now, launched=launched)
         self._learned = 0
@@ -420,7 +427,8 @@ class Coordinator:
 
     def append(self, entry: Entry) -> None:
         if isinstance(entry, View):
-            entry = replace(entry, shared=storable(self._shared_name))
+            shared, launch = storable(self._shared_name), self._launches.of_job()
+            entry = replace(entry, shared=shared, launch=launch)
         if isinstance(entry, Halt) and entry.code is Exit.USAGE and not self._learned:
             self.replica.confirm(partial(self._refuse_unrecorded, entry))
         elif isinstance(entry, Halt) and entry.code in GOOD and self._copy:
@@ -460,7 +468,12 @@ class Coordinator:
     def _receive(self, link: Link, message: Any, _payload: object) -> None:
         self.replica.stay_heard()
         leader = self._leader
+        if isinstance(message, StatusRequest) and message.launch:
+            self._launches.hear_launcher(link, message.launch)
         match message:
+            case _ if link in self._launches.strangers:
+                if isinstance(message, StatusRequest):
+                    self._put_off(link, message)
             case Vote() | ResultList():
                 if leader is not None:
                     leader.vote(message)
@@ -486,8 +499,7 @@ class Coordinator:
                 if self.replica.seats.number and not self._is_of_next_launch(message):
                     link.send(self.replica.seats)
             case StatusRequest() if self._is_of_next_launch(message):
-                own = CoordinatorStatus(self._address, os.getpid(), waiting_for=SPENT)
-                link.send(Presence(message.serial, own, Seats.of(self.replica.seats.first)))
+                self._put_off(link, message)
             case StatusRequest():
                 leads = bool(leader or self._copy)
                 seats, absent = self.replica.seats, self._seating.absent if leads else ()
@@ -496,6 +508,8 @@ class Coordinator:
                     self.replica.confirm(partial(self._watchers.add, link, message))
             case PageRequest(start):
                 link.send(Page(start, fill_block(self._payloads_from(start)), self._learned))
+            case Launch():
+                self._launches.hear_coordinator(link, message)
             case Offer():
                 self._seating.hear(link, message)
             case _ if isinstance(message, _Request) and self._is_other_job(message.job):
@@ -553,6 +567,14 @@ class Coordinator:
         elif stop.run == self._history.runs.number:
             self._leader.request_stop(if_short=stop.if_short)
 
+    def _put_off(self, link: Link, request: StatusRequest) -> None:
+        """Answers a launch that is to learn nothing of this job, not even where its seats are."""
+        other = None if self._is_of_next_launch(request) else self._launches.own
+        why = "it is another job's" if other else SPENT
+        own = CoordinatorStatus(self._address, os.getpid(), waiting_for=why)
+        seats, leads = Seats.of(self.replica.seats.first), bool(other and self._leader)
+        link.send(Presence(request.serial, own, seats, leads, other_job=other))
+
     def _is_of_next_launch(self, request: StatusRequest) -> bool:
         return self._is_spent and request.new_host not in ("", host_in(self._address))
 
@@ -577,6 +599,7 @@ class Coordinator:
     def _closed(self, link: Link, _reason: str) -> None:
         self._watchers.listeners.discard(link)
         self._seating.closed(link)
+        self._launches.closed(link)
         caller = self._callers.pop(link, None)
         if isinstance(caller, str):
             self.replica.peer_closed(caller)

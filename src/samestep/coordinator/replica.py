@@ -13,6 +13,7 @@ from queue import SimpleQueue
 from random import SystemRandom
 
 from samestep.core.errors import DataError, UsageError
+from samestep.core.launches import Launch
 from samestep.core.seats import Seats
 from samestep.protocol.consensus import TICK_S, Lead, Listener, Message, Node, Write
 from samestep.protocol.consensus.messages import Heritage
@@ -41,6 +42,7 @@ class Replica:
         listener: Listener,
         heritage: Heritage | None = None,
         seats: Seats | None = None,
+        launch: Launch | None = None,
     ) -> None:
         """Only with `seats`, the set that the list stands for, need it have no seat itself."""
         if (me not in coordinators and not seats) or len(set(coordinators)) != len(coordinators):
@@ -48,7 +50,7 @@ class Replica:
                 f"the coordinators {','.join(coordinators)} must name {me}, and each address once"
             )
         self._loop, self._me, self._folder, self._secret = loop, me, folder, secret
-        self._listener = listener
+        self._listener, self._hello = listener, (lambda: launch) if launch else None
         self._closed = False
         self._sealed: set[Link] | None = None
         self._heard_at = loop.time()
@@ -233,7 +235,9 @@ class Replica:
                 self._restart(self._node, error)
 
     def _dial(self, address: str) -> RedialingLink:
-        return RedialingLink(self._loop, address, self._secret, Message, self.receive)
+        return RedialingLink(
+            self._loop, address, self._secret, Message, self.receive, hello=self._hello
+        )
 
     def _tick(self) -> None:
         self._timer = self._loop.call_later(TICK_S, self._tick)

@@ -13,6 +13,7 @@ from typing import cast
 import msgspec
 
 from samestep.coordinator.status import live
+from samestep.core.launches import Launch
 from samestep.core.messages.status import AT_THE_END, Report, Status, StatusRequest
 from samestep.core.os_text import storable
 from samestep.protocol.leader.leader import Leader
@@ -38,10 +39,10 @@ class Watchers:
         *,
         expects_run: Callable[[], bool] = bool,
         entries: Callable[[], int] = int,
-        command: Callable[[], tuple[str, ...]] = tuple,
+        launch: Callable[[], Launch | None] = lambda: None,
     ) -> None:
         self._loop, self._address, self._leader, self._shared = loop, address, leader, shared
-        self._expects_run, self._entries, self._command = expects_run, entries, command
+        self._expects_run, self._entries, self._launch = expects_run, entries, launch
         self._waiting: dict[Link, StatusRequest] = {}
         self._rested_at = 0.0
         self.listeners: set[Link] = set()  # Those that have asked for a report `AT_THE_END`.
@@ -79,7 +80,7 @@ class Watchers:
         @cache
         def frame(request: StatusRequest) -> bytes:
             made = status(request.with_workers)
-            report = Report(request.serial, self._address, made, self._entries(), self._command())
+            report = Report(request.serial, self._address, made, self._entries(), self._launch())
             return encode_compactly(report)
 
         for link, request in requests.items():

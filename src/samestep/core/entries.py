@@ -10,6 +10,7 @@ import msgspec
 from xxhash import xxh3_64_intdigest
 
 from samestep.core.errors import DataError, Exit
+from samestep.core.launches import Launch
 
 MAX_SHORT_DIGESTS = 256
 MAX_SCALARS = 16
@@ -219,6 +220,7 @@ class View(Record, frozen=True, tag=2):
     failed_pass: int | None = None  # The step of a pass that failed, and that must run again.
     survivor: int | None = None  # The rank that waits `ahead`. Until then it holds no slot.
     shards: Shards | None = None  # At step 0 there are no pieces yet.
+    launch: Launch | None = None  # That of the machines, if `samestep launch` runs them.
 
     @property
     def piece_sources(self) -> tuple[Machine, ...]:

@@ -24,7 +24,9 @@ from samestep.core.errors import (
     UsageError,
     trying_to,
 )
+from samestep.core.launches import Launch
 from samestep.core.messages.status import SPENT, Status
+from samestep.launcher import other_job
 from samestep.launcher.commands import Commands
 from samestep.launcher.handover import hand_over, heritages, leave_former_coordinators, note_company
 from samestep.launcher.hosts import await_own_name
@@ -33,7 +35,6 @@ from samestep.launcher.missed_end import note_missed_end, shared_halt
 from samestep.launcher.mounts import require_ledgers_folder
 from samestep.launcher.occupancy import occupy
 from samestep.launcher.options import AgentOptions, check_coordinator_count
-from samestep.launcher.other_job import sign_of_other_job
 from samestep.launcher.outdated import retire_outdated_ledgers
 from samestep.launcher.progress import Progress
 from samestep.launcher.renumber import note_new_name, renumber
@@ -46,7 +47,7 @@ from samestep.storage.run_files import Note
 from samestep.storage.tenancy import require_own_shared
 from samestep.system.event_loop import on_a_thread
 from samestep.system.lock import make_lock
-from samestep.system.paths import Location
+from samestep.system.paths import Location, locate
 
 log = logging.getLogger(__name__)
 
@@ -66,6 +67,7 @@ def run_one_machine(
     coordinators: int,
     port: int,
     secret_file: Path | None,
+    job_name: str | None,
 ) -> RunResult:
     """Returns when the job is over for this machine, which is the host `names[place]`."""
     check_coordinator_count(coordinators)
@@ -78,6 +80,7 @@ def run_one_machine(
     listed = [f"{names[number % len(names)]}:{port + number}" for number in range(coordinators)]
     home = RunFolder(folder)
     addresses = in_order(seats := noted_seats(home, listed, names))
+    given = str(locate(options.checkpoint_dir)) if options.checkpoint_dir else ""
     shared, remembered = home.choose_shared(options.checkpoint_dir)
     options = replace(options, checkpoint_dir=shared)
     commands = Commands(
@@ -88,6 +91,7 @@ def run_one_machine(
         coordinators=[at for at, each in enumerate(addresses) if host_in(each) == names[place]],
         seats=seats if seats.number else None,
         host=names[place],
+        launch=Launch.of(job_name, options.command, given),
         machines=len(names) - spares,
         host_number=place,
         crew=len(names),
@@ -162,6 +166,7 @@ class OneMachine(Supervisor):
         self._shared_halt: Halt | None = None
         self._gone_at: float | None = None  # When the notice of a SIGTERM runs out.
         self._is_early = False  # Whether it has met coordinators whose run had ended.
+        self._is_refused = False  # Whether it has met those of another job.
 
     async def first_status(self) -> Status:
         first = await super().first_status()
@@ -178,11 +183,13 @@ class OneMachine(Supervisor):
         """Call after the first status. It does not return if that was another job's."""
         report, commands = self.client.report, self.commands
         folder = commands.folder / f"agent-{self._place}"
-        if sign := await sign_of_other_job(report, commands.options, folder, SHARED_S):
-            why = f"the coordinators' job {report.status.job} is another job, since {sign}"
-            remedy = "Launch this one when they have left, or give it coordinators of its own"
-            self.finish(RunResult(Exit.USAGE, f"{why}. {remedy}"))
+        if why := other_job.by_report(report, commands.launch, folder):
+            self._refuse(why)
             await asyncio.Future()  # The end cancels this.
+
+    def _refuse(self, why: str) -> None:
+        self._is_refused = True
+        self.finish(RunResult(Exit.USAGE, why))
 
     def _come_early(self) -> None:
         if not self._is_early:
@@ -250,8 +257,11 @@ class OneMachine(Supervisor):
                 ping_at = time.monotonic() + _PING_S
 
     def leaderless(self) -> None:
-        if any(word.coordinator.waiting_for == SPENT for word in self.client.words.values()):
+        words = self.client.words.values()
+        if any(word.coordinator.waiting_for == SPENT for word in words):
             self._come_early()
+        elif why := other_job.by_coordinators(words, self.commands, has_joined=self._has_started):
+            self._refuse(why)
         for agent in self.agents.values():
             if agent.is_dismissed:
                 if not self.commands.coordinators:
@@ -293,6 +303,7 @@ class OneMachine(Supervisor):
             await asyncio.sleep(3 * _POLL_S)
         # One that has missed the halt would wait for agents whose links have only fallen silent.
         is_cut_off = self.missed_end or end.code is Exit.UNAVAILABLE or end.reason == DEPARTURE
-        for service in self._coordinators if is_cut_off else ():
+        # And one that is refused would wait for the other job's.
+        for service in self._coordinators if is_cut_off or self._is_refused else ():
             service.signal(signal.SIGINT)
         await super().wind_down(end)

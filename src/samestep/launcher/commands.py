@@ -6,6 +6,7 @@ from pathlib import Path
 
 import msgspec
 
+from samestep.core.launches import Launch
 from samestep.core.seats import Seats
 from samestep.launcher.options import AgentOptions
 from samestep.protocol.consensus.messages import Heritage
@@ -24,6 +25,7 @@ class Commands:
     crew: int  # How many agents the launchers start on all machines together.
     seats: Seats | None = None  # Those of `addresses`, if some have been replaced.
     host: str = ""  # This machine's name, if it may take a seat.
+    launch: Launch | None = None  # None under `run`, whose addresses no other job can have.
     run: int = 0  # The run's number, once the launcher knows it.
     agent_listen: str | None = None
     host_number: int = 0  # This machine's index in `--hosts`.
@@ -44,6 +46,7 @@ class Commands:
         own += [] if address == seated else ["--spare"]
         own += [f"--seats={msgspec.json.encode(self.seats).decode()}"] if self.seats else []
         own += ["--launched"]
+        own += [f"--launch={msgspec.json.encode(self.launch).decode()}"] if self.launch else []
         own += ["--remembered"] if self.remembered else []
         own += [f"--former-checkpoint-dir={self.former}"] if self.former else []
         if heritage := self.heritages.get(place):

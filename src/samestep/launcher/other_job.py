@@ -1,39 +1,47 @@
-"""Tells whether the job that a new `launch` finds at its coordinators' addresses is its own.
+"""Tells whether the job that a `launch` finds at its coordinators' addresses is its own.
 
-A host with an empty folder has no job id, and may be a spare or a replacement. So that is refused
-only if its command shows that it was meant for another job.
+Each function returns why it is not, or an empty string.
 """
 
-import asyncio
+from collections.abc import Collection
 from contextlib import suppress
 from pathlib import Path
 
-from samestep.core.messages.status import Report
+from samestep.core.launches import Launch
+from samestep.core.messages.status import Presence, Report
 from samestep.core.os_text import as_given
-from samestep.launcher.options import AgentOptions
+from samestep.launcher.commands import Commands
 from samestep.storage.claims import FolderClaim
-from samestep.system.event_loop import on_a_thread
-from samestep.system.paths import locate
 
 
-async def sign_of_other_job(
-    report: Report, options: AgentOptions, agents_folder: Path, patience_s: float
-) -> str:
-    """What shows that the leader's job is not this host's, or an empty string."""
-    status, command = report.status, list(map(as_given, report.command))
-    if not (status.job and command):
-        return ""
-    job, shared = int(status.job, 16), options.checkpoint_dir and locate(options.checkpoint_dir)
-    with suppress(OSError):  # A folder that fails or hangs shows nothing.
-        if own := FolderClaim(agents_folder).owner():
-            # While a run is open, the leader turns that agent away.
-            return f"{agents_folder} belongs to job {own:x}" if own != job and status.over else ""
-        # Until a resume runs, the ledger has the command of the run before.
-        if status.state == "running" and Path(command[0]).name != Path(options.command[0]).name:
-            return f"it runs {command[0]}"
-        # A host that differs only in its shared folder is taken in, and given the job's.
-        is_suspect = status.over or command != options.command
-        if shared and is_suspect and str(shared) != as_given(status.checkpoint_dir):
-            owner = await asyncio.wait_for(on_a_thread(FolderClaim(shared).owner), patience_s)
-            return "" if owner == job else f"{shared} is not its shared folder"
+def by_report(report: Report, own: Launch | None, agents_folder: Path) -> str:
+    if report.launch and report.launch.differs_from(own):
+        return _by_launch(report.launch, own)
+    status = report.status
+    with suppress(OSError):  # While a run is open, the leader turns that agent away.
+        owner = status.over and status.job and FolderClaim(agents_folder).owner()
+        if owner and owner != int(status.job, 16):
+            return _refusal(f"{agents_folder} belongs to job {owner:x}, and not to {status.job}")
     return ""
+
+
+def by_coordinators(words: Collection[Presence], commands: Commands, *, has_joined: bool) -> str:
+    """For a host that finds no leader. A stray launch on another host must not send it away."""
+    ours = {*commands.own_addresses, *(x.coordinator.address for x in words if not x.other_job)}
+    is_outnumbered = 2 * len(ours) <= len(commands.addresses)
+    for word in words:
+        if word.other_job and (word.leads or (is_outnumbered and not has_joined)):
+            return _by_launch(word.other_job, commands.launch)
+    return ""
+
+
+def _by_launch(theirs: Launch, own: Launch | None) -> str:
+    why = _refusal(as_given(f"it was launched with {theirs}, and this host with {own}"))
+    return f"{why}. If they are one job, give all its hosts the same command, or one --job-name"
+
+
+def _refusal(sign: str) -> str:
+    return (
+        f"the coordinators' job is another job, since {sign}. "
+        "Launch this one when they have left, or give it coordinators of its own"
+    )

@@ -194,6 +194,7 @@ class _Machine(OneMachine):
     async def first_status(self) -> Status:
         first = await self._status()
         self._entries_at_first = self.client.report.entries
+        await self.require_own_job()
         if first.over:
             self._finish_by(first)
             await asyncio.Future()  # The end cancels this.

@@ -12,6 +12,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from samestep.core.errors import NO_OPEN_RUN, UsageError, trying_to
+from samestep.core.launches import Launch
 from samestep.core.messages.status import Status
 from samestep.launcher.cluster import SHARED_S, OneMachine, answers
 from samestep.launcher.commands import Commands
@@ -37,6 +38,8 @@ def join_pool(
     host: str | None,
     port: int,
     secret_file: Path | None,
+    *,
+    job_name: str | None,
 ) -> RunResult:
     """Returns when the job is over for this machine.
 
@@ -47,6 +50,9 @@ def join_pool(
     log_as(host or "samestep", verbose=options.verbose)
     home = RunFolder(folder)
     secret_file = secret_file and secret_file.absolute()
+    shared = options.checkpoint_dir and locate(options.checkpoint_dir)
+    # A machine that finds the coordinators through its shared folder has the job's, by any path.
+    launch = Launch.of(job_name, options.command, str(shared) if addresses else None, is_pool=True)
     commands = Commands(
         options=options,
         folder=home.path,
@@ -55,10 +61,10 @@ def join_pool(
         coordinators=(),
         machines=options.machines(),
         crew=0,
+        launch=launch,
         agent_listen=host and f"{host}:0",
     )
     read_secret(secret_file)
-    shared = options.checkpoint_dir and locate(options.checkpoint_dir)
     if not asyncio.run(answers(shared, SHARED_S)):
         log.warning("%s does not answer, so this host starts without looking at it", shared)
     home.refuse_if_used(home.path, home.path / "agent-0")

@@ -197,9 +197,10 @@ class Seating:
             some = set(islice(hosts, _SEARCHED_HOSTS))
             addresses = {moved_to(host, each) for host in some for each in self._seats.first}
             addresses -= set(self._seats.addresses)
-            with closing(Client(sorted(addresses), self._supervisor.secret)) as scout:
+            secret, launch = self._supervisor.secret, self._supervisor.commands.launch
+            with closing(Client(sorted(addresses), secret, launch=launch)) as scout:
                 await scout.is_led(_SEARCH_S)
-            for word in scout.words.values():
+            for word in (each for each in scout.words.values() if not each.other_job):
                 # One that does not lead may be left over from before this run's set was formed.
                 is_later = word.seats.succeeds(client.seats)
                 is_trusted = word.leads or not self._supervisor.commands.run

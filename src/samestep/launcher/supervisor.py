@@ -261,7 +261,8 @@ class Supervisor(ABC):
             addresses, seats = self.commands.addresses, self.commands.seats
             # A pool's machine is to hear of a run that has ended, since it must not open the next.
             host = "" if self.commands.options.pool else self.commands.host
-            with closing(Client(addresses, self.secret, crowd, seats, host)) as self.client:
+            client = Client(addresses, self.secret, crowd, seats, host, launch=self.commands.launch)
+            with closing(client) as self.client:
                 tasks = [asyncio.create_task(each) for each in (self._follow(), self.keep_seats())]
                 for task in tasks:
                     self._end.add_done_callback(partial(_cancel, task))

@@ -9,6 +9,7 @@ from msgspec import Struct
 
 from samestep.core.entries import Record
 from samestep.core.errors import Exit
+from samestep.core.launches import Launch
 from samestep.core.os_text import storable
 from samestep.core.seats import Seats
 
@@ -134,6 +135,7 @@ class StatusRequest(Record, frozen=True, tag=True):
     with_workers: bool = True
     with_report: bool = True
     new_host: str = ""  # From a `launch` that has yet to learn its run: the name of its host.
+    launch: Launch | None = None  # From any `launch`.
 
 
 class Presence(Record, frozen=True, tag=True):
@@ -142,6 +144,7 @@ class Presence(Record, frozen=True, tag=True):
     seats: Seats
     leads: bool = False  # It may be too busy with the shared folder to report.
     absent: tuple[str, ...] = ()  # From a leader: those of the first list whose hosts are gone.
+    other_job: Launch | None = None  # Its own launch, if that is not the asker's.
 
 
 class Report(Record, frozen=True, tag=True):
@@ -151,7 +154,7 @@ class Report(Record, frozen=True, tag=True):
     leader: str
     status: Status
     entries: int = 0  # The length of the ledger.
-    command: tuple[str, ...] = ()  # The script and its arguments, as the ledger has them.
+    launch: Launch | None = None  # What a host must be launched with to belong to the job.
 
 
 class Knock(Record, frozen=True, tag=True):
