@@ -40,6 +40,12 @@ SEEN = {  # The code before the loop, in it, and what rank 0 may change.
         "writer = print if job.rank == 0 else None\nif writer is not None and n > 98: rows += [n]",
         "rows",
     ),
+    "a decorator": (
+        ROWS + "def main_only(f):\n  def g(x):\n    if job.rank == 0: f(x)\n  return g\n"
+        "@main_only\ndef note(x): rows.append(x)",
+        "if n == 99: note(n)",
+        "rows",
+    ),
     "else": (ROWS, "if job.rank > 0 or n < 99: pass\nelse: rows.append(n)", "rows"),
     "continue": (ROWS, "if job.rank != 0: continue\nif n == 99: rows.append(n)", "rows"),
     "return": (
@@ -100,6 +106,13 @@ def test_nor_has_a_validation_or_the_code_before_the_loop(program):  # noqa: F81
     inside = f"if {LATE}:\n  model.eval(); model.weight.grad = None; model.train()"
     program.write(LAYER + ROWS, inside, joined="if job.rank == 0: rows.append(0)")
     assert not foreseen(program, 0)
+
+
+def test_a_callback_that_one_rank_has_counts_there(program):  # noqa: F811
+    before = LOG + "  def end(self, n): self.rows.append(n)\ncalls = []"
+    inside = "for each in calls:\n  if n == 99: each.end(n)"
+    program.write(before, inside, joined="if job.rank == 0: calls.append(Log())")
+    assert (foreseen(program, 0), foreseen(program, 1)) == ({"self.rows"}, set())
 
 
 def test_a_test_that_the_rank_does_not_settle_counts_on_every_rank(program):  # noqa: F811

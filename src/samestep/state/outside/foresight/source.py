@@ -10,6 +10,7 @@ from samestep.state.outside.relative import Place
 Function = ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda
 _Comprehension = ast.ListComp | ast.SetComp | ast.DictComp | ast.GeneratorExp
 RESULT = "return"  # The name of a function's place for that.
+_UNKNOWN = ast.Starred(ast.Constant(None))
 
 
 class Given(NamedTuple):
@@ -64,6 +65,13 @@ class Source:
         found = self.functions.get(self.place(node)[1], [])
         return [x for x in found if type(node) is ast.Attribute or not self.class_of(x)]
 
+    def calls_by_decorators(self, function: ast.AST) -> Iterator[ast.Call]:
+        for decorator in getattr(function, "decorator_list", ()):
+            for each in self.named_by(decorator):
+                places = [(each, first.arg) for first in each.args.args[:1]]
+                calls = (node for node in ast.walk(each) if type(node) is ast.Call)
+                yield from (call for call in calls if self.place(call.func) in places)
+
     def conditions(self, node: ast.AST) -> Iterator[tuple[ast.expr, bool]]:
         """The tests that lead to this node within its function, each with its needed outcome."""
         while (parent := self.parents.get(node)) and not isinstance(node, Function):
@@ -95,12 +103,14 @@ class Source:
             case ast.Lambda(_, value):
                 yield (node, RESULT), value
             case ast.Call(called, values, keywords):
+                if type(called) is ast.Attribute and called.attr in ("append", "extend", "insert"):
+                    yield self.place(called.value), _UNKNOWN
                 for function in self.named_by(called):
                     names = [x.arg for x in function.args.args if x.arg not in ("self", "cls")]
                     passed = dict(zip(names, values, strict=False))
                     passed |= {each.arg or "": each.value for each in keywords}
                     for name in {*names, *passed, *(x.arg for x in function.args.kwonlyargs)}:
-                        yield (function, name), passed.get(name, ast.Starred(ast.Constant(None)))
+                        yield (function, name), passed.get(name, _UNKNOWN)
 
     def _unpacked(self, target: ast.expr, value: ast.expr) -> Iterator[tuple[Place, ast.expr]]:
         match target, value:

@@ -72,7 +72,11 @@ class Foresight:
     def _written(self, first: Iterable[ast.AST], how: Runs, branches: Branches) -> Iterator[str]:
         todo = [(each, how) for each in first]
         seen = set(todo)
-        for code, outer in todo:
+        for code, by_caller in todo:
+            ways = set(map(branches.runs, self._source.calls_by_decorators(code)))
+            if ways == {Runs.NEVER}:
+                continue
+            outer = Runs.APART if Runs.APART in ways else by_caller
             for node in nodes_of(code):
                 target, called = self._changed_by(node), self._functions_at(node)
                 if not (target or called) or (runs := branches.runs(node, code)) is Runs.NEVER:
