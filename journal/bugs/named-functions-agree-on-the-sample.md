@@ -1,4 +1,4 @@
-# Two functions under one name could be mixed if they agreed on one part (fixed, but for a limit of the manual)
+# Two functions under one name could be mixed if they agreed on one part (fixed in part)
 
 **Found by** reasoning about the fix in `../named-evaluations.md`.
 
@@ -61,3 +61,9 @@ These are single runs on a busy host. What lies outside the program's values is 
 Code that can compute an attribute's name, by `getattr`, `vars` or the like, has every public attribute of the program's plain objects followed.
 
 **Tests.** `test_nothing_that_can_be_read_is_left_out`, `test_a_mapped_file_counts`, `test_ranks_share_nothing_if_a_value_is_left_unread`, `test_two_functions_that_differ_only_in_a_mapped_file_are_stopped`.
+
+## Still open: a library's objects
+
+A second independent attempt got mixed sums from a loss's `label_smoothing`, a DataFrame, a sparse matrix and a compiled pattern. The first and last are now read, and the tables end the sharing.
+Other attributes of a library's object count only if the program names them, so a layer's setting inside a `Sequential` is missed. That could be read, so it is a known issue and no limit.
+`test_a_setting_of_a_librarys_layer_counts` has the expected failure.

@@ -102,12 +102,14 @@ args, report, shelf = argparse.Namespace(out="mine"), int, lambda: 0
 losses, best, means = [], None, collections.defaultdict(list)
 rng, draws = np.random.default_rng(0), 0
 
+def log(table, n): table[str(n)].append(n)
+
 @dataclasses.dataclass
 class Best:
     path: str
 """
 HABITS = """
-losses.append({"step": n, f"loss/{n}": np.float32(n)}); means["a"].append(n)
+losses.append({"step": n, f"loss/{n}": np.float32(n)}); log(means, n)
 best, config["rate"], os.environ["PHASE"] = Best(f"best-{n}"), n, f"phase {n}"
 draws += rng.integers(99)
 if n == 99: report = late = MARK = shelf

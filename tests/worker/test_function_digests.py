@@ -98,6 +98,7 @@ def test_all_of_a_large_value_counts_and_so_does_what_follows_it(value):
         "np.array([None, args])",
         "np.eye(2, k=1).T if own else np.eye(2, k=1)",
         "np.zeros((own + 1, 2 - own))",
+        "__import__('re').compile(str(own))",
         *("bytearray([own])", "own * 1j", "range(own)", "np.bool_(own)", "{1: own}.get"),
         *("[np.sin, np.cos][own]", "[np.mean, np.sum][own]", "[min, max][own]", "[int, str][own]"),
         "[os.path.join, os.path.split][own]",
@@ -126,3 +127,15 @@ def test_ranks_share_nothing_if_a_value_is_left_unread(tmp_path):
     cut = f"x=np.memmap('{path}', 'u1', 'w+', shape=9999), _=os.truncate('{path}', 0)"
     assert len(digests(f"lambda part, {cut}: x")) == 2
     assert len(digests("lambda part, x=[Trainer() for _ in range(300_000)]: x")) == 2
+    assert len(digests("lambda part, x=type('Frame', (), {'__array__': None})(): x")) == 2
+
+
+NESTED = pytest.mark.xfail(strict=True, reason="named-functions-agree-on-the-sample")
+
+
+@pytest.mark.parametrize("form", ["{}", pytest.param("nn.Sequential({})", marks=NESTED)])
+def test_a_setting_of_a_librarys_layer_counts(form):
+    pytest.importorskip("torch")
+    layer = form.format("nn.LeakyReLU(own)").replace("nn.", "__import__('torch').nn.")
+    assert len(digests(f"lambda part, x={layer.replace('own', '1')}: x(part)")) == 1
+    assert len(digests(f"lambda part, x={layer}: x(part)")) == 2

@@ -15,6 +15,7 @@ from functools import cached_property, lru_cache, partial
 from itertools import chain, islice
 from mmap import mmap
 from pathlib import PosixPath
+from re import Pattern
 from types import BuiltinMethodType, CodeType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any
 
@@ -33,7 +34,7 @@ from samestep.state.outside.parts.base import BASES, Items
 from samestep.state.outside.plain import NOT_PLAIN, plain_node
 from samestep.state.outside.samples import Sampler
 from samestep.state.outside.saved import Saved
-from samestep.state.tensors import imported_torch, is_tensor, view_of
+from samestep.state.tensors import imported_torch, is_module, is_tensor, view_of
 from samestep.system.own_code import is_own
 from samestep.worker.array_reads import described
 
@@ -195,6 +196,10 @@ class _WholeWalk(_Walk):
             self._todo += base.__getnewargs__(value)
         elif type(value) in (FunctionType, partial, MethodType, property):
             self._todo += self._inside(value)
+        elif hasattr(type(value), "__array__") or hasattr(type(value), "toarray"):
+            self.is_whole = False  # A library's table, such as a DataFrame or a sparse matrix.
+        elif type(value) is Pattern:
+            self._todo += value.pattern, value.flags
         elif type(value) is slice:
             self._todo += value.start, value.stop, value.step
         elif inner := _WRAPPERS.get(type(value)):
@@ -225,6 +230,9 @@ class _WholeWalk(_Walk):
             is_plain = is_a(owner, SimpleNamespace | Namespace) or is_own_code(type(owner))
             if is_plain and self.names & _ANY_ATTRIBUTE:
                 wanted |= {x for x in attributes_of(owner) if type(x) is str and x[:1] != "_"}
+            if is_module(owner):  # Its settings, such as a loss's `label_smoothing`.
+                held = attributes_of(owner).items()
+                wanted |= {k for k, x in held if type(x) in _SCALARS and k[0] != "_"} - {"training"}
             for name in sorted(wanted - followed):
                 followed.add(name)
                 self.found.append((at, ascii(name)))

@@ -39,6 +39,7 @@ def words_of_loop(frames: Sequence[FrameType]) -> Words:
                     functions[node.name].append(node)
             elif isinstance(node, ast.Call) and _word(node.func).startswith(_CALLING_BACK):
                 todo += node.args
+    helpers = dict(functions)
     for top in todo:
         nodes = list(ast.walk(top))
         shared = {x for n in nodes if isinstance(n, ast.Global | ast.Nonlocal) for x in n.names}
@@ -46,6 +47,9 @@ def words_of_loop(frames: Sequence[FrameType]) -> Words:
             if isinstance(node, ast.Name | ast.Attribute):
                 words.named.add(_word(node))
                 todo += functions.pop(_word(node), ())
+            if isinstance(node, ast.Call) and isinstance(node.func, ast.Name):
+                for helper in helpers.get(node.func.id, ()):
+                    words.written.update(_filled_arguments(node, helper))
             is_local = isinstance(top, ast.FunctionDef) and isinstance(node, ast.Name)
             if (word := _written_by(node)) and (word in shared or not is_local):
                 words.written.add(word)
@@ -57,6 +61,12 @@ def _own_trees() -> Iterator[tuple[str, ast.AST]]:
         if type(file := module.get("__file__")) is str and is_own_file(file):
             with suppress(SyntaxError, ValueError):
                 yield file, ast.parse("".join(linecache.getlines(file, module)))
+
+
+def _filled_arguments(call: ast.Call, helper: ast.FunctionDef) -> Iterator[str]:
+    filled = {_written_by(each) for each in ast.walk(helper) if not isinstance(each, ast.Name)}
+    pairs = zip(helper.args.args, call.args, strict=False)
+    return filter(None, (_word(given) for parameter, given in pairs if parameter.arg in filled))
 
 
 def _written_by(node: ast.AST) -> str:
