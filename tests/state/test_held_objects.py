@@ -80,6 +80,7 @@ def test_it_counts_as_read_by_the_step_function(program):
     ("first", "change"),
     [
         ("import sched; x = sched.scheduler()", "x.enter(9, 1, print)"),
+        ("import weakref; x = weakref.WeakValueDictionary()", "x.setdefault(n, state['w'])"),
         ("x = threading.Event()", "x.set()"),
         ("import contextlib; x = contextlib.ExitStack()", "x.callback(int)"),
         ("import sys", "sys.modules['held'] = types.ModuleType('held')"),

@@ -45,6 +45,7 @@ _WRITES = re.compile(
     r"(save|log|print|write|dump|to_|wait|reset_peak|assert_)\w*|\w+_|backward|chdir|chmod|close"
     r"|collect|copyto|empty_cache|_?exit|flush|fsync|kill|link|lseek|makedirs|mkdir|readv?|remove"
     r"|rename|replace|rmdir|sleep|symlink|synchronize|system|unlink|utime|block_until_ready|update_bn"
+    r"|contribute|checkpoint"
 )
 
 

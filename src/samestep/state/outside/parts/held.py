@@ -197,6 +197,8 @@ def _is_object(value: Any) -> bool:
         return False
     if is_resource(value) or is_scratch(value) or type(value) is type(os.environ):
         return False
+    if type(value).__module__ == "weakref":  # It is a cache, which may forget at any time.
+        return False
     return native_base(type(value)) is object or _has_native_state(value)
 
 
