@@ -128,3 +128,9 @@ def test_an_assignment_to_data_is_not_taken_for_a_carried_optimizer(program):
     """
     run = program.write(before, inside).run()
     assert (run.carried.names, run.carried.unsaved) == ((), ())
+
+
+@pytest.mark.parametrize(("first", "second"), [("mean", "max"), ("sin", "cos")])
+def test_a_variable_that_gets_another_function_of_numpy_is_restored(program, first, second):
+    pytest.importorskip("numpy", "2.2")  # Before that, a ufunc does not say where it is from.
+    program.write(f"f = np.{first}", f"if n == 1: f = np.{second}\nsee(f([1, 2]))").assert_resumes()

@@ -43,6 +43,7 @@ _PIECE_BYTES = 1 << 30  # msgpack holds less than 4 GiB in one piece.
 _IMMUTABLE_TYPE, _HEAP_TYPE = 1 << 8, 1 << 9
 _IN_MEMORY = io.BytesIO, io.StringIO
 # A library's object that has one of these stands for more than its attributes.
+_FUNCTIONS = "function", "function_or_method", "ufunc", "_ArrayFunctionDispatcher"
 _OF_A_RESOURCE = "__del__", "__exit__", "__next__", "close"
 
 
@@ -145,7 +146,7 @@ class Encoder:
             return is_member and ["member", self._node(type(value)), value._name_]
         if is_a(value, ModuleType):
             module, name = str(attributes_of(value).get("__name__")), ""
-        elif is_a(value, type) or type(value).__name__.endswith(("function", "function_or_method")):
+        elif is_a(value, type) or type(value).__name__.endswith(_FUNCTIONS):
             module, name = value.__module__, value.__qualname__
             name = value.__name__ if name.startswith("_VariableFunctionsClass.") else name
         else:
