@@ -152,6 +152,7 @@ HARMLESS = {
     ),
     "NumPy": ("", "np.save('w', state['w']); state['log'].append(np.ones(2).sum())"),
     "a part": ("class A:\n  def f(self, part):\n    if best: part.contribute(g=1)", "pass"),
+    "a thread's method": ("class T(threading.Thread):\n  def f(self): print()\nt = T()", "t.f()"),
     "a record": ("@dataclasses.dataclass\nclass Row: k: int", "print(Row(n))"),
     "Python's own": ("import typing, uuid", "print(typing.cast(str, uuid.uuid4().hex))"),
     "in place": ("", "np.add.at(state['w'], 0, 1); np.add(1, 1, out=np.ones(()))"),

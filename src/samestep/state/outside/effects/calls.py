@@ -253,7 +253,8 @@ class Calls:
                 return [Own(value)]
             module = "" if is_a(value, ModuleType) else f"{value.__module__}."
             return wrapped or [_DATA if module == "builtins." else Library(module + value.__name__)]
-        if kind_of(value) or is_a(value, BASES) or plain_node(value) is not NOT_PLAIN:
+        is_data = kind_of(value) or is_a(value, BASES) or plain_node(value) is not NOT_PLAIN
+        if is_data or is_own_code(kind):
             return [Own(value)]
         return wrapped or [Library(f"{kind.__module__}.{kind.__name__}")]
 
