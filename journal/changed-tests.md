@@ -378,3 +378,58 @@ It was independent of each of these.
 | The export that is read before `join` | As strict for its subject. The old program now gets a replay that it did not need, and no longer has a test. Only read |
 | Two stories for surplus pieces | Sound. Each has its planted bug and its control, and they pass. They cover two orders of events, where the search drew many |
 | `seats`, by its own set's end | Stricter: it excuses a subset of the ballots that it did. Only read |
+
+## The logger's file
+
+| Test | Why it was wrong | Now |
+| --- | --- | --- |
+| `test_the_logger_example_makes_one_offline_run_under_the_jobs_id` | It took every digit after a value's start. wandb 0.33.0 follows the value with a byte that reads as `1`, so 8 became 81 | It reads the value's stated length, and wants the same ten values |
+
+## A survivor's rank, and launches of two jobs
+
+| Test | Change |
+| --- | --- |
+| `Passes.require_none_dropped` | A view with a survivor may now report a lost pass, of the survivor's rank alone. The expected failure at seed 8100209 of `forks` became a story, and the seed joined those that once failed |
+| `test_a_host_that_comes_while_the_last_job_runs_is_refused` | Stricter. Its expected failure passes, each difference is tried alone, and the refusal must name the other launch |
+| `running` in `test_newcomers.py`, and `test_an_odd_machine_that_returns_first_does_not_change_the_program` | Their odd machines have another script's path or `--seed`, which `launch` now refuses before the checks under test. All machines now give one `--job-name`. No assertion, limit or seed changed |
+| `test_a_launch_that_shares_one_coordinators_address_does_not_join_that_job` | The second launch had other arguments too, and was refused for those. It now differs in its coordinators alone |
+
+## A search for tests that fail by chance
+
+The tests were searched for patterns that a random text can match, unseeded draws, asserts on time, sleeps and ports. None of these four was seen to fail. Each was found by reading.
+
+| Test | What chance could do | Change |
+| --- | --- | --- |
+| `test_a_program_that_wants_only_ids_touches_no_file` | An earlier test's thread ends, and changes the count | No thread may be new |
+| `test_open_files_are_bounded_and_given_back` | The collector closes an earlier test's file | No descriptor may be new, by its number and its file |
+| Four in `test_as_launched.py` that launch hosts | Their three coordinators took ports that were not reserved, on addresses where other tests' agents listen | They have addresses of their own |
+| `test_an_agent_killed_during_a_stop_does_not_resume_the_job` | The job stops before the test has read the agent's pid | Step 10 waits for that. The kills come at the same steps |
+
+Then 312 tests of twelve files with sleeps, and of `tests/open`, ran twelve at a time on three cores, and none failed. In 24 cases each short sleep was cut to 2 ms, as if all else had stalled.
+Only `test_an_added_machine_has_the_data_that_its_step_function_reads` failed. It has 27 s to spare, and was left. `test_a_stop_that_meets_a_late_rank_saves_the_step_before_too` passed, so after a stall it may pass with no late rank.
+
+## A reading of the swap's excuse, and of four changes with no row
+
+| Change | Verdict |
+| --- | --- |
+| The referee's swap, for `departures` | **Looser than its row said.** It went by the agent's step, so it would excuse a follower's earlier pass that no view runs again. It now goes by each worker's own. Seeds 1000 to 1149 pass, and 40 of `followers` |
+| The logger's values in `test_manual.py` are read by their length | As strict: the same ten numbers in their order. Only read |
+| The outside check lets a pool with keepers replay | Sound. Only the new `--keepers` runs are excused, and they must end with the right data. Only read |
+| `running` begins empty in `test_data_path.py`, and seven renewed seeds | No assertion changed. Only read |
+
+## Lost effects are refused
+
+| Test | Change |
+| --- | --- |
+| `test_an_object_that_comes_to_hold_more_than_data_is_named_at_a_resume` | It pinned a line in the log and no loss. It is now `..._is_lost`, asks for the refusal, and has three cases |
+| `test_a_c_librarys_own_memory_survives_a_resume`, and the descriptor in `test_data_that_c_code_holds_is_kept` | They are no longer expected to fail. The first has a twin with no flag, which is |
+| `tests/open/test_late_data.py`, and one case of `test_data_in_libraries.py` | Strict xfails that now pass. The first has moved unchanged to `test_first_changes.py`, and a case that is still open takes its place |
+
+## Seals on carried data
+
+| Test | Why it changed | Now |
+| --- | --- | --- |
+| `test_their_carried_data_enters_my_script_only_with_trust` | The worker refuses, as in a resume, and names the variable where the command named the step | It wants `report` in place of `step 4`. The exit code and the marker are as before |
+| `test_a_resume_with_my_script_calls_nothing_of_theirs` | It was an expected failure | It also wants exit 2, twice, and tries a fork, plain `python` and `--trust` |
+| `test_loading_imports_nothing_and_makes_only_data` | It alters saved data, which now breaks the seal | It states trust, so the decoder meets the same nodes, with the same assertions |
+| `test_a_program_is_its_plain_twin_and_faults_change_no_bit` | Nothing resumed these programs with no seal | The resume of `stopped` has a new home. That of `broken` keeps the old one |

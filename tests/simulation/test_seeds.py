@@ -15,12 +15,13 @@ from . import scale
 from .catching import PLANTED, SEARCHED, first_to_catch, key_of
 from .job import Job
 from .runner import run_seed
-from .world import Violation, World
+from .world import World
 
 _LEDGER_FAULTS = {"coordinator reboot", "disk rollback", "outage", "partition", "pause", "follow"}
 MUST_HAPPEN = {
     "ledger": {*_LEDGER_FAULTS, "slow disk", "confirmed"},
     "moves": {"take-up", "old log met", "diverged", "partition"},
+    "keepers": {"rows from a checkpoint", "View from LIVE", "state for a follower"},
     "job": {
         *_LEDGER_FAULTS,
         *("agent crash", "worker crash", "eviction", "checkpoint rot", "new world size"),
@@ -83,6 +84,7 @@ _QUICKLY_FOUND = {
             ("pairs", 0, 450),
             ("metrics", 0, 300),
             ("survivors", 0, 450),
+            ("keepers", 0, 300),
             ("shards", 0, 450),
             ("stores", 0, 300),
             ("departures", 0, 150),
@@ -113,15 +115,12 @@ def test_every_promise_holds(scenario, first):
         ("job", 2428),
         ("alone", 41100095),
         ("departures", 2308),
+        *(("keepers", seed) for seed in (3, 1600, 1603)),
+        ("forks", 8100209),
     ],
 )
 def test_a_seed_that_once_failed(scenario, seed):
     run_seed(scenario, seed)
-
-
-@pytest.mark.xfail(reason="survivor-takes-a-lost-rank", strict=True, raises=Violation)
-def test_a_survivor_that_takes_a_lost_rank_drops_no_pass_in_silence():
-    run_seed("forks", 8100209)
 
 
 @pytest.mark.parametrize("scenario", MUST_HAPPEN)

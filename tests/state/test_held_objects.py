@@ -2,13 +2,14 @@
 
 import pytest
 
-from samestep.core.carried import READ
+from samestep.core.carried import ALL_STEPS, READ
 from tests.state.test_restored_data import program  # noqa: F401
 
 # ruff: noqa: F811
 
 WORDS = "import tokenizers as t; x = t.Tokenizer(t.models.WordLevel({'a': 0}, 'a'))\n"
 FAST = WORDS + "import transformers; x = transformers.PreTrainedTokenizerFast(tokenizer_object=x)"
+PARSER = "import configparser; x = configparser.ConfigParser(); x.read_dict({'a': {'k': 1}})"
 # What it needs, how a process begins, what a pass does once, and where that shows.
 CHANGES = {
     "a list in it": (
@@ -37,6 +38,14 @@ CHANGES = {
         FAST,
         "x.add_special_tokens({'additional_special_tokens': ['<x>'], 'pad_token': '<p>'})",
         "x('<x>').input_ids, x.all_special_tokens, x.pad_token_id",
+    ),
+    "an option": ("configparser", PARSER, "x.set('a', 'k', '2')", "x.getint('a', 'k')"),
+    "a section": ("configparser", PARSER, "x['b'] = {'k': 2}", "[dict(k) for k in x.values()]"),
+    "an item alone": (
+        "configparser",
+        f"def f(): {PARSER}; return x\ny = f()",
+        "y['a']['k'] = '2'",
+        "y['a']['k']",
     ),
     "a module's dict": (
         "heapq",
@@ -71,6 +80,7 @@ def test_it_counts_as_read_by_the_step_function(program):
     ("first", "change"),
     [
         ("import sched; x = sched.scheduler()", "x.enter(9, 1, print)"),
+        ("import weakref; x = weakref.WeakValueDictionary()", "x.setdefault(n, state['w'])"),
         ("x = threading.Event()", "x.set()"),
         ("import contextlib; x = contextlib.ExitStack()", "x.callback(int)"),
         ("import sys", "sys.modules['held'] = types.ModuleType('held')"),
@@ -81,9 +91,23 @@ def test_what_holds_more_than_data_is_left_to_the_process(program, first, change
     assert program.write(first, change).run().data[3] == b""
 
 
-def test_an_object_that_comes_to_hold_more_than_data_is_named_at_a_resume(program, capsys):
+MESSAGE = "from email.message import Message; x = Message()"
+
+
+@pytest.mark.parametrize(
+    ("first", "change"),
+    [
+        ("", "x.set_unixfrom(threading.Lock())"),
+        ("", "x.set_unixfrom(lambda: n); x.set_type('a/b')"),
+        ("; x.set_payload([])", "x.attach(lambda: n)"),
+    ],
+)
+def test_an_object_that_comes_to_hold_more_than_data_is_lost(program, first, change):
+    program.write(MESSAGE + first, change)
+    assert program.run(program.run(), 3).carried.lost == {"x": ALL_STEPS}
+
+
+def test_one_that_each_pass_makes_anew_is_not(program):
     program.write(
-        "from email.message import Message; x = Message()", "x.set_unixfrom(threading.Lock())"
-    )
-    assert program.run(program.run(), 3).carried.lost == {}
-    assert "begins `x` afresh" in capsys.readouterr().err
+        MESSAGE, "x = Message(); x.set_unixfrom(threading.Lock()); see(n)"
+    ).assert_resumes()

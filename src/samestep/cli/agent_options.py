@@ -7,7 +7,7 @@ from typing import Annotated, Any
 
 from typer import Argument, Option
 
-from samestep.cli.options import CheckpointDir, Verbose
+from samestep.cli.options import CheckpointDir, Trust, Verbose
 from samestep.core.entries import Recover
 from samestep.launcher.options import MAX_WORKERS, AgentOptions
 
@@ -70,6 +70,7 @@ _ANNOTATIONS: dict[str, object] = {
             "It is 0.01 with balance or shard, and otherwise 0.",
         ),
     ],
+    "trust": Trust,
     "checkpoint_dir": CheckpointDir,
     "until": Annotated[
         int | None, Option(min=0, metavar="STEP", help="Checkpoint and stop on entering this step.")

@@ -15,6 +15,7 @@ from samestep.cli.options import CheckpointDir, Coordinators, SecretFile, Verbos
 from samestep.core.errors import UsageError
 from samestep.launcher.logs import log_as
 from samestep.launcher.options import MAX_MACHINES, AgentOptions, check_coordinator_count
+from samestep.system import seals
 from samestep.system.log_files import LogFiles
 from samestep.system.paths import locate
 from samestep.transport.access import SECRET_VARIABLE, read_secret, split_addresses
@@ -41,6 +42,9 @@ def coordinator(
     launched: Annotated[
         bool, Option("--launched", hidden=True, help="A launcher is about to open a run.")
     ] = False,
+    launch: Annotated[
+        str, Option(hidden=True, help="What its launcher was given, in JSON.")
+    ] = "null",
     former: Annotated[
         Path | None,
         Option("--former-checkpoint-dir", hidden=True, help="The last run's shared folder."),
@@ -62,6 +66,7 @@ def coordinator(
     log_as(_name("coordinator", folder), verbose=verbose)
     # Each role is imported only when it is run, so that neither waits for the other's imports.
     from samestep.coordinator.main import serve
+    from samestep.core.launches import Launch
     from samestep.core.seats import Seats
     from samestep.protocol.consensus.messages import Heritage
 
@@ -74,6 +79,7 @@ def coordinator(
         remembered=remembered,
         former=former and locate(former),
         launched=launched,
+        launch=msgspec.json.decode(launch, type=Launch | None),
         heritage=msgspec.json.decode(heritage, type=Heritage | None),
         seats=msgspec.json.decode(seats, type=Seats | None) or Seats.of(addresses),
     )
@@ -112,6 +118,8 @@ def agent(
         split_address(listen)
     secret = read_secret(secret_file)
     os.environ.pop(SECRET_VARIABLE, None)  # Training code often logs its whole environment.
+    seals.hand_down(secret)
+    os.environ.update({seals.TRUST_VARIABLE: "1"} if options.trust else {})
     files = LogFiles((logs or folder / "logs").absolute())
     log_as(_name("agent", folder), verbose=options.verbose, files=files)
     from samestep.agent.main import serve

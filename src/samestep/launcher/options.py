@@ -38,6 +38,7 @@ class AgentOptions:
     # this is given, since each call is then made once. Give it if any rank can compute any slot.
     # See journal/audit.md.
     audit: float | None = None
+    trust: bool = False
     checkpoint_dir: Location | None = None
     until: int | None = None
     replay_from: int | None = None  # Set only by a rerun, as in `samestep replay`.

@@ -3,7 +3,6 @@
 Each note is an empty file, named by a digest. See journal/trusting-a-folder.md.
 """
 
-import os
 from collections.abc import Sequence
 from contextlib import suppress
 from hashlib import sha256
@@ -12,6 +11,7 @@ from pathlib import Path
 import msgspec
 
 from samestep.core.entries import SourceFile, Start
+from samestep.system.seals import home_folder
 
 
 def note_as_own(job: int, start: Start, files: Sequence[SourceFile]) -> None:
@@ -30,7 +30,5 @@ def is_own(job: int, start: Start, files: Sequence[SourceFile] = ()) -> bool:
 
 
 def _note(job: int, start: Start, files: Sequence[SourceFile]) -> Path:
-    home = Path(os.environ.get("XDG_STATE_HOME", ""))
-    home = home if home.is_absolute() else Path.home() / ".local/state"
     facts = job, start.directory, start.command, sorted({each.source for each in files})
-    return home / "samestep/jobs" / sha256(msgspec.msgpack.encode(facts)).hexdigest()
+    return home_folder() / "jobs" / sha256(msgspec.msgpack.encode(facts)).hexdigest()

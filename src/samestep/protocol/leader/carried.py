@@ -8,12 +8,15 @@ halts until the user chooses.
 Each rank that carries saved data is a *keeper* of it. The job also goes back when a keeper's worker
 is lost or its rank goes to another, and when a new rank needs what all others carry. It never takes
 a size that would lose a keeper's data. See journal/keepers.md.
+
+A rank that may have become a keeper unseen counts as one, but holds up no change of size.
+See journal/foresight.md.
 """
 
 from collections.abc import Collection, Iterable, Sequence
 from itertools import takewhile
 
-from samestep.core.carried import MADE, READ, listed
+from samestep.core.carried import MADE, READ, listed, remedy_for_effects
 from samestep.core.entries import Machine, Policy, Recover, StateSource
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Findings, Heartbeat, Trust
@@ -29,7 +32,8 @@ def is_cheap_to_rebuild(history: History) -> bool:
 
 def needs_no_checkpoint(history: History) -> bool:
     """Whether the job has `state=None`, and carries nothing that a checkpoint would hold."""
-    return bool(history.start and history.start.settings.stateless and not history.checks.saved)
+    carries = history.checks.saved or history.checks.foreseen
+    return bool(history.start and history.start.settings.stateless and not carries)
 
 
 def is_lost(history: History, policy: Policy, start: int, kept: Iterable[Heartbeat]) -> bool:
@@ -61,6 +65,8 @@ def must_go_back(
     if start > history.origin and (ranks := keepers(history, policy)):
         size = _size(each.machine for each in members)  # No replay helps a rank beyond it.
         lacks_saved |= any(rank < size for rank in ranks - _staying(history, members))
+        # But another rank may then make the change that such a rank had yet to tell of.
+        lacks_saved |= any(each.stop > size for each in history.checks.foreseen.values())
         if size > (old := _size(history.view.machines if history.view else ())):
             lacks_saved |= any(x.last - x.first + 1 >= old for x in history.checks.keepers.values())
     return (lacks_saved and _is_guarded(policy)) or is_lost(history, policy, start, kept)
@@ -68,8 +74,10 @@ def must_go_back(
 
 def keepers(history: History, policy: Policy) -> set[int]:
     """The ranks whose workers must not begin afresh, since they carry data for the program."""
-    found = history.checks.keepers.values() if _is_guarded(policy) else ()
-    return set[int]().union(*(range(each.first, each.last + 1) for each in found))
+    if not _is_guarded(policy):
+        return set()
+    found = (range(each.first, each.last + 1) for each in history.checks.keepers.values())
+    return set[int]().union(*found, *history.checks.foreseen.values())
 
 
 def has_lost_keeper(history: History, policy: Policy, heartbeat: Heartbeat) -> bool:
@@ -195,12 +203,13 @@ def check_fork(history: History, policy: Policy) -> None:
             Exit.USAGE,
             f"this fork begins without {listed(names)}, which its parent's program carried from "
             "pass to pass outside `state`, so it may not train as its parent would. To accept "
-            "that, run it with --recover lossy",
+            f"that, run it with --recover lossy{remedy_for_effects(names)}",
         )
 
 
 def refusal(history: History, reason: str, lost: Sequence[str] = ()) -> MustHalt:
-    names = listed(lost or _needed(history))
+    lacking = lost or _needed(history)
+    names, remedy = listed(lacking), remedy_for_effects(lacking)
     risk, user = "the job could end in another model", "training"
     if history.finished:
         risk = "the code after the loop could write over the results of this finished job"
@@ -211,5 +220,5 @@ def refusal(history: History, reason: str, lost: Sequence[str] = ()) -> MustHalt
         f"from pass to pass outside `state` ({reason}). Without it {risk}. "
         "Resume with --recover origin to rebuild it, which replays "
         f"{history.cursor - history.origin:,} steps that took {history.run_s:,.0f} s. If {user} "
-        "does not depend on it, resume with --recover lossy",
+        f"does not depend on it, resume with --recover lossy{remedy}",
     )

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from samestep.core.carried import READ, listed
+from samestep.core.carried import EFFECT, PLACE_IN, READ, listed, remedy_for_effects
 from samestep.core.entries import Entry, Policy, Recover, Start, StateSource, Trial, View
 from samestep.core.keepers import Keepers
 from samestep.core.reduce.spec import spell
@@ -21,6 +21,7 @@ class Notices:
         self._history = history
         self._nans, self._unsaved = len(history.checks.nans), set(history.checks.unsaved)
         self._saved, self._kept = set(history.checks.saved), set(history.checks.keepers)
+        self._foreseen = set(history.checks.foreseen)
 
     def about(self, entry: Entry) -> Iterator[str]:
         """Call with each entry, once the history has applied it."""
@@ -34,6 +35,9 @@ class Notices:
         if kept:
             yield from _about_keepers(history, kept)
         self._kept.update(kept)
+        if foreseen := sorted(history.checks.foreseen.keys() - self._foreseen - self._kept):
+            yield from _about_foreseen(history, foreseen)
+        self._foreseen.update(foreseen)
         if fresh := [name for name in history.checks.unsaved if name not in self._unsaved]:
             yield _about_unsaved(history, fresh)
         self._nans = len(history.checks.nans)
@@ -66,6 +70,16 @@ def _about_keepers(history: History, kept: dict[str, Keepers]) -> Iterator[str]:
     )
 
 
+def _about_foreseen(history: History, names: list[str]) -> Iterator[str]:
+    policy = history.view and history.view.policy
+    if not policy or policy.recover is Recover.LATEST:
+        ranks = sorted({rank for name in names for rank in history.checks.foreseen[name]})
+        yield (
+            f"rank {spell(ranks)} may change {listed(names)} outside `state`, unseen by the "
+            "others, so the loss of such a worker costs a replay from a checkpoint"
+        )
+
+
 def _about_unsaved(history: History, names: list[str]) -> str:
     words = (
         f"the program carries {listed(names)} from one pass to the next, outside `state`. "
@@ -74,10 +88,12 @@ def _about_unsaved(history: History, names: list[str]) -> str:
     policy = history.view and history.view.policy
     if policy and policy.recover is not Recover.LATEST:
         return words
+    can_move = not any(name.startswith((EFFECT, PLACE_IN)) for name in names)
     return (
         f"{words}. Once the job has run for a minute, it will not resume without {listed(names)}: "
-        "move that into `state` now, or else resume with --recover origin, which replays every "
-        "step, or with --recover lossy, which accepts the loss"
+        f"{'move that into `state` now, or else ' * can_move}resume with --recover origin, which "
+        "replays every step, or with --recover lossy, which accepts the loss"
+        f"{remedy_for_effects(names)}"
     )
 
 
@@ -112,6 +128,8 @@ def _about_entry(history: History, entry: Entry) -> Iterator[str]:
                 f"{entry.survivor} waits while the others run step "
                 f"{spell(range(entry.start, entry.ahead))} again"
             )
+            if entry.cut_short:
+                yield _about_lost_passes(history, entry)
         case View() if entry.cut_short:
             yield _about_lost_passes(history, entry)
         case View() if entry.source is not StateSource.LIVE and history.cursor > history.origin:
@@ -121,7 +139,8 @@ def _about_entry(history: History, entry: Entry) -> Iterator[str]:
 
 
 def _about_lost_passes(history: History, view: View) -> str:
-    last, balances = view.start - 1, history.start is not None and history.start.balance
+    last = (view.ahead or view.start) - 1
+    balances = history.start is not None and history.start.balance
     earlier = range(history.checks.step, last) if balances else ()
     owed = f" If it was following, that holds for step {spell(earlier)} too." if earlier else ""
     return (

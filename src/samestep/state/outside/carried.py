@@ -11,6 +11,7 @@ import sys
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from functools import cached_property
+from types import CodeType
 from typing import Any
 
 import msgspec
@@ -21,21 +22,26 @@ from samestep.core.entries import digest_of
 from samestep.core.keepers import REST
 from samestep.state.outside.census import Census, Known, Path
 from samestep.state.outside.changes import Change, Reads, Search
+from samestep.state.outside.effects.lost import LostEffects
 from samestep.state.outside.encoding import Encoder
+from samestep.state.outside.foresight.writes import Foresight, Wait
 from samestep.state.outside.frames import names_read
 from samestep.state.outside.interpreter import CannotSave
 from samestep.state.outside.kinds import is_a
 from samestep.state.outside.links import Links, as_text
+from samestep.state.outside.loop_words import words_of_loop
 from samestep.state.outside.parts import running
 from samestep.state.outside.parts.base import Elements
 from samestep.state.outside.parts.held import find_held, is_held
 from samestep.state.outside.preamble import Preamble, is_record
 from samestep.state.outside.relative import prints_in, relative_counts
-from samestep.state.outside.restoring import VERSION, Load, Restore, share_of
+from samestep.state.outside.restoring import VERSION, Finder, Load, Restore, is_load, share_of
 from samestep.state.outside.roots import Root, find_roots, stack_of
 from samestep.state.outside.samples import Sampler
 from samestep.state.outside.saved import Saved
 from samestep.state.outside.timings import Timings
+from samestep.state.outside.unsealed import require_harmless
+from samestep.system import seals
 
 _LARGE_BYTES = 256 << 20
 
@@ -64,6 +70,7 @@ class Carried:
         self.names: tuple[str, ...] = ()  # What a checkpoint would hold,
         self.unsaved: tuple[str, ...] = ()  # and what it would lack.
         self.kept: dict[str, int | None] = {}  # What this rank keeps. See `Keepers.holders`.
+        self.judged: set[str] = set()  # The last words of all that the last search has named.
         self.lost: dict[str, int] = {}  # What the restore lacked, each up to a step.
         self._values, self._census, self._modules = values, Census(), frozenset(sys.modules)
         self._since, self._chances, self._has_warned = step, 1, False
@@ -77,10 +84,12 @@ class Carried:
         sampler = Sampler(Saved(values))
         self._relative = relative_counts()
         self._held = find_held(stack_of(find_roots(self._relative, {})[0]))
+        self._effects = LostEffects(self._held)
         roots, covered = find_roots(self._relative, self._held)
-        frames = (x.value for x in roots.values() if type(x.kind) is running.Frame)
-        self._waits = [(each.f_code, each.f_lasti) for each in frames]
+        frames = {key: x.value for key, x in roots.items() if type(x.kind) is running.Frame}
+        self._waits = [(each.f_code, each.f_lasti) for each in frames.values()]
         self._census.roots = known = {key: Known((key,), root.kind) for key, root in roots.items()}
+        self._lines = [Wait(x.f_code, x.f_lineno, known[key]) for key, x in frames.items()]
         reached = self._census.take([(roots[x].value, known[x]) for x in roots], sampler, covered)
         self._links = Links(self._census, reached, [*firsts, *sampler.saved.by_name.values()])
         self._links.apply(links, roots, sampler.saved)
@@ -112,7 +121,7 @@ class Carried:
 
     def leave_loop(self) -> None:
         """The last checkpoint is then taken while the program runs other code."""
-        self._is_touched = False
+        self._is_touched, self._effects.has_left = False, True
         for known in self._census.roots.values():
             if isinstance(known.kind, running.Frame):
                 known.kind.has_left = True
@@ -128,6 +137,11 @@ class Carried:
         self._search(whole=False, in_full=self._reads())
         return READ in self.names
 
+    def foreseen(self, rank: int, size: int, bodies: Sequence[CodeType]) -> set[str]:
+        """The data that this rank may come to keep, with no other rank to tell of it."""
+        names = Foresight(self._census, self._lines, bodies).names(rank, size, self._wanted)
+        return {name for name in names if not self._timings.has_number(name)}
+
     def save(self) -> bytes:
         """Compares all of the program's data, and returns what has changed."""
         search, roots = self._search(whole=True)
@@ -138,7 +152,8 @@ class Carried:
             return NOTHING_SINCE + b"%d" % self._since if self._since else b""
         load = Load(self._since, changes, sorted(lacking), sorted(search.left), self._program)
         load.borrowed = sorted(self._borrowed)
-        data = bytes([VERSION]) + msgspec.msgpack.encode(load)
+        load.seal = seals.BLANK
+        data = seals.sealed(bytes([VERSION]) + msgspec.msgpack.encode(load))
         if len(data) > _LARGE_BYTES and not self._has_warned:
             self._has_warned = True
             largest = max(search.changes, key=lambda change: len(msgspec.msgpack.encode(change)))
@@ -155,6 +170,8 @@ class Carried:
         sampler = Sampler(saved)
         search = Search(self._census, sampler, self._modules, whole=whole)
         search.run(roots, covered, in_full)
+        self._effects.look(search, stack_of(roots), has_run=self._of_passes is None)
+        search.unsaved |= self._effects.names
         links = {each.label: each for each in self._links.find(roots, saved)}
         search.changes = [*links.values(), *(x for x in search.changes if x.label not in links)]
         if whole:
@@ -165,6 +182,7 @@ class Carried:
         marks = {READ} if read else set()
         self.kept = self._kept(search, sampler, unsaved, read)
         self.names = tuple(sorted(_names(search.changes) - unsaved | marks)[:MOST_NAMED])
+        self.judged = {x.rpartition(".")[2] for x in (*self.kept, *unsaved, *search.left)}
         return search, set(roots)
 
     def _kept(
@@ -247,8 +265,14 @@ class Carried:
         restore = Restore(self._census, roots, saved)
         self._of_passes = {x.label for x in (*share.own, *share.common) if not x.is_bodys}
         is_edited = share.program != self._program
+        used = set(filter(None, data if share.common else data[rank : rank + 1]))
+        is_trusted = all(map(seals.is_trusted, filter(is_load, used)))
         for changes, are_own in (share.common, False), (share.own, True):
             restored = [change for change in changes if not is_record(change)]
+            if restored and not is_trusted:
+                finder = Finder(self._census, roots, saved)
+                words = words_of_loop(stack_of(roots).frames)
+                require_harmless(restored, finder, saved, words, self._links.is_link)
             restore.prepare(restored, are_own=are_own, is_edited=is_edited)
         restore.apply()
         if is_edited:  # Nothing shows whether it was removed, or renamed.

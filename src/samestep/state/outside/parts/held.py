@@ -8,13 +8,15 @@ See journal/bugs/unseen-data-lost-at-resume.md.
 import fcntl
 import os
 import stat
-from collections.abc import Iterator
+import weakref
+from collections.abc import Iterator, MutableMapping
 from contextlib import suppress
 from enum import Enum
+from functools import partial
 from inspect import getattr_static, isroutine
 from itertools import islice, pairwise
 from re import Pattern
-from types import BuiltinFunctionType, FunctionType, MethodDescriptorType, ModuleType
+from types import BuiltinFunctionType, FunctionType, MethodDescriptorType, MethodType, ModuleType
 from typing import Any
 
 from samestep.state.outside.encoding import is_resource, native_base
@@ -40,13 +42,17 @@ class Named(Kind):
 
     def __init__(self, depth: int, name: Dotted, first: Any) -> None:
         self.name, self._depth, self._identity = name, depth, _identity(first)
+        self._first: weakref.ref[Any] | None = None  # A new object may get its address.
+        with suppress(TypeError):
+            self._first = weakref.ref(first)
 
     def find(self, stack: Stack) -> Any:
         """`ABSENT` once the name stands for something else."""
         found = ABSENT
         for frame in stack.frames[self._depth : self._depth + 1]:
             found = _along(frame.f_globals | variables(frame), self.name)[-1]
-        return found if _identity(found) == self._identity else ABSENT
+        is_alive = self._first is None or self._first() is not None
+        return found if is_alive and _identity(found) == self._identity else ABSENT
 
 
 class Table(Named):
@@ -57,7 +63,7 @@ class Table(Named):
 
 
 class Descriptor(Named):
-    """As with any file, one that can be written to is the program's own affair."""
+    """One that can be written to is not moved, since the new process may have emptied its file."""
 
     def read(self, value: Stack, saved: Saved) -> Parts:
         number = self.find(value)
@@ -133,6 +139,8 @@ def _candidates(
                     yield Table, name[: at + 1], item
             elif _is_object(owner) and isroutine(getattr_static(type(owner), name[at], None)):
                 yield Object, name[:at], owner
+        if is_a(last := _along(scope, name)[-1], MutableMapping) and _is_object(last):
+            yield Object, name, last  # Setting an item names no method.
 
 
 def _along(scope: dict[str, Any], name: Dotted) -> list[Any]:
@@ -157,10 +165,19 @@ def _members(owner: Any) -> Iterator[tuple[str, Any]]:
 
 
 def _is_read(number: Any) -> bool:
+    return _mode_of(number) == os.O_RDONLY
+
+
+def is_also_written(number: Any) -> bool:
+    return _mode_of(number) == os.O_RDWR
+
+
+def _mode_of(number: Any) -> int | None:
+    """Of a descriptor of a file."""
     with suppress(OSError, OverflowError):
         if type(number) is int and stat.S_ISREG(os.fstat(number).st_mode):
-            return fcntl.fcntl(number, fcntl.F_GETFL) & os.O_ACCMODE == os.O_RDONLY
-    return False
+            return fcntl.fcntl(number, fcntl.F_GETFL) & os.O_ACCMODE
+    return None
 
 
 def _has_native_state(value: Any) -> bool:
@@ -180,6 +197,8 @@ def _is_object(value: Any) -> bool:
         return False
     if is_resource(value) or is_scratch(value) or type(value) is type(os.environ):
         return False
+    if type(value).__module__ == "weakref":  # It is a cache, which may forget at any time.
+        return False
     return native_base(type(value)) is object or _has_native_state(value)
 
 
@@ -192,6 +211,10 @@ def _is_all_data(value: Any) -> bool:
         seen.add(id(each))
         if is_a(each, BASES):
             todo += Items(each).ends()
+        elif type(each) is partial:
+            todo += each.func, each.args, each.keywords
+        elif type(each) is MethodType:
+            todo.append(each.__self__)
         elif _is_object(each):
             try:
                 todo += _contents(each).values()
