@@ -433,3 +433,13 @@ Only `test_an_added_machine_has_the_data_that_its_step_function_reads` failed. I
 | `test_a_resume_with_my_script_calls_nothing_of_theirs` | It was an expected failure | It also wants exit 2, twice, and tries a fork, plain `python` and `--trust` |
 | `test_loading_imports_nothing_and_makes_only_data` | It alters saved data, which now breaks the seal | It states trust, so the decoder meets the same nodes, with the same assertions |
 | `test_a_program_is_its_plain_twin_and_faults_change_no_bit` | Nothing resumed these programs with no seal | The resume of `stopped` has a new home. That of `broken` keeps the old one |
+
+## With findings of wrong states
+
+| Test | What changed, and why |
+| --- | --- |
+| `test_a_job_goes_on_after_a_flipped_bit`, an expected failure | Deleted. It wanted a resume to get past wrong commits, which would rewrite history, and its fault followed the rank. `tests/faults/test_wrong_states.py` wants the sound bits by the job itself where no commit is wrong, and else by the printed fork |
+| `test_a_larger_state_is_checked_less_often` | The same sizes and periods. The period is now a function of the survey's cost |
+| `test_one_wrong_slot_is_outvoted_and_never_committed` | The step's six slots pass on two machines, since the review leaves the suspect out. A later step must pass six, on whichever machines |
+| The referee of the simulator's `audits` | It allows the halt that asks for a spare, only in a job with no fixed slots and with a commit that was not audited whole |
+| The planted bug "no proof is blamed" | The same phrase, in the method that it has moved to |

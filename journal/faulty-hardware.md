@@ -1,32 +1,76 @@
-# Hardware that computes wrongly
+# Hardware that computes wrongly: naming the machine, and what follows
 
-**No mend has been tried.** Both faults were shown on real processes, with the damage planted by the program, and both still stand. Each has an
-expected failure in `tests/open/test_faulty_hardware.py`.
+[The audit](audit.md) finds a wrong slot. This entry is about wrong states, and about what the job does with either finding.
 
-## `wrong-gradient-unseen`
+## The problem
 
-Four machines train under `balance`. From step 30, one of them scales one element of each gradient by 1,024. Every rank adds the same wrong sum, so all states agree, the
-job ends with 0, and `verify` has nothing to object to. A replay names the first bad step and its key.
+One bit changed in the state of one machine of four. The job halted at the first two votes that differed, and blamed the program. Three machines agreed, and often no commit was wrong at all.
 
-A slot is computed a second time only to prove a new worker (`TRUST`, in `protocol/leader/proofs.py`). The ledger has digests of sums, and none of a machine's share, so the machine cannot be
-named afterwards either.
+The obvious mend is to count the votes and copy a sound state to the odd machine. That is wrong twice over. The machine's gradients since the last comparison may be in the ledger. And a
+program in which one rank alone changes the weights looks exactly the same: it would have its change undone, and end with 0 in a model that its author did not mean.
 
-## `flipped-bit-ends-job-for-good`
+## The design
 
-One bit changes in the state of one machine of four. A state of over 1 MiB may go 64 steps between comparisons, and that machine's gradients are committed in the meantime. The comparison
-then halts the job with exit 4, at the first two votes that differ (`protocol/tally.py`), although three machines agree. A resume on sound machines cannot reproduce the
-committed sums, and exits 4 as well. A fork at the step that this resume names gives the right model.
+A `Finding` in the ledger names the machine. Nothing is committed until new workers have replayed from before it was last sound: the *review*. All of that follows from the ledger, so a new leader or a resume does the same. No entry
+says that a review has failed. A resume simply makes it again, and so passes if the failure was itself a fault.
 
-## The messages
+**Counting.** A vote lists each rank that has digested its state, and a digest only for those that dissent. So sound votes still merge, and a difference inside one machine gets to the leader too.
+Once a tally has a difference, nothing but a finding or a halt may end the view, or a fault in that moment would lose it.
 
-They used to blame the program alone. They now name hardware too, and print a fork. That needs no new field: the leader adds it to the halt from its history.
-The first halt can only offer the last step at which all ranks' states agreed. A resume finds the first step whose sums are wrong, and offers that. It offers none if only a
-recorded state differs, since a fork just before that state would be checked against it, and refused.
+**Who replays.**
 
-## What could be built
+| Option, for a wrong state | Verdict |
+| --- | --- |
+| Without the suspect | The first plan. A job with no spare cannot. And one that shrinks has no last rank, so a mistake of the program's on that rank would vanish |
+| With it, under its old rank | A second difference could be the machine's or the program's |
+| With it, under another rank, and states compared at each step | Chosen. One replay checks the history, the rank and the machine |
 
-| Option | What it would give | What it would cost |
-| --- | --- | --- |
-| Now and then, have a witness repeat a trusted machine's slot | A machine that is often wrong is found and named | A slot's compute for each audit. One wrong step can still pass |
-| Count the votes before halting | The odd machine is named, and could be turned away | The tally must keep more than two digests as it merges |
-| Take back the commits since the last comparison | The job would go on by itself | A commit would no longer be final |
+A wrong slot or published update is different: the machine could repeat its error and so hide it. There it is left out, for a spare or by shrinking. A job that can do neither halts.
+
+**Two holders.** The usual piece has two, so there is no majority. My first guess was that the holder which complains is the faulty one. It is as often the sound one: an owner with wrong moments publishes wrong weights, and
+the other holder's update then fails to match them. The second guess was to blame the owner whenever the replay differs. But a machine that spoils all its pieces complains of its partner's too. So a
+`Tie` records both digests, and the replay's own digest of that piece decides. Votes therefore have a digest for each piece, and no longer for each copyset, which changes with the machines. It costs a second replay.
+
+## The program or the machine
+
+No test of the bits tells them apart: a fault may be large, and a mistake small. What can be had is whether the difference comes again, and where.
+
+| A program that | Is caught because |
+| --- | --- |
+| Changes the state on one rank | That rank differs in the review, on another machine |
+| Does so unless `step.replayed` | The passes in doubt run with that false |
+| Does so on rank 0 once, by a clock or a file | A difference on rank 0 halts the job after the review. The price: so does a single flip there, until a resume |
+| Lacks something in `state`, so that a restarted worker drifts | The odd worker needs a sound *twin* that got its state at the same step. Without that rule the self-test's failure would become a finding, and a replay from step 0 would pass |
+| Is not deterministic | It differs on a second machine in the review, or on half of the machines in a run |
+| Does so on another rank once, by a clock or a file | **It is not caught.** This is also how every test plants a passing fault, so no rule can have both. The log and `status` name the machine |
+
+A machine is kept out only after two findings under two ranks, and only for that run: whoever resumes may have mended it. Its record stays, so one more finding is then enough.
+
+Evaluations are read back from the ledger in a replay, so a review would pass over one that a wrong state had spoilt. The job halts there too.
+
+## How often states are compared
+
+The period was set by size alone: 1 MiB a step, and 64 steps at most. A survey took 0.3 to 0.6 ms for 4 MiB, 5 to 6 ms for 64 MiB, and 52 ms for 1 GiB (three calls each, one process on five cores of a busy host). I allow 64 MiB for each second
+of a step, which is 0.5% by those figures. With all of a machine's workers at it, memory is shared and it will be more. That was not measured.
+
+| Option | Verdict |
+| --- | --- |
+| Each worker times itself | Ranks would choose different steps, and a state counts only if all digest it |
+| The leader sets `check` | That also prepares a checkpoint, which costs far more than the digests |
+| The directive has the shortest of the last four steps, from the ledger | Chosen. Below 0.25 s nothing changes, since 64 such steps are only 16 s |
+
+## The checkpoint that a review needs
+
+For a state, the one that a resume needs will do. For a slot the mark trails by 32 audits. Keeping just the newest checkpoint below it would pin one for ever, since all later ones are released before the mark gets to them. So
+the first above it is kept too.
+
+## Evidence
+
+The simulator's `hardware` has one machine flip its state once, always or one time in four, or the program change one rank, under the other faults. In its first 600 seeds, 304 reviews passed, 187 machines were kept out, 40 halts named the first wrong step
+and 143 blamed the program. The referee checks each of these from its own account, and catches three planted bugs. It has no faults in pieces: only tests on real processes do.
+
+## Left open
+
+- `odd-machine-halts-a-replay` does not fall to this. There all states agree, and it is the sums that differ from the ledger, which says nothing of any one machine. An audit of the replayed step could.
+- A retry for another fault, between a flip and its comparison, gives other bits, and exits 4 with no finding.
+- A holder whose trial of an update differs before the commit, which is checked only at a view's first step, also exits 4 with no finding.

@@ -140,6 +140,7 @@ def test_a_spoilt_commit_is_named_by_every_resume_and_its_fork_is_sound(shell, w
     assert "Step 11 is the first that is wrong" in halted.messages[-1]
     assert job.run(code=4).messages[-1] == halted.messages[-1]
     assert job.status()["in_doubt_from"] <= 11
+    assert "may have spoilt the steps" in shell.run("verify", "--dir", "run", code=1).out
     assert model(job.fork_from(halted)) == job.sound_model()
 
 

@@ -39,6 +39,7 @@ SCENARIOS = {
     "stores": stores.simulate,
     "forks": forks.simulate,
     "hardware": hardware.simulate,
+    "holders": partial(hardware.simulate, job_class=hardware.HolderJob),
     "stages": stages.simulate,
     "pools": pools.simulate,
     "sets": sets.simulate,

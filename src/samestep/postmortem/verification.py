@@ -103,6 +103,9 @@ def verify_job(
         if checks["chain"].result == "ok"
         else Check("unchecked", "it rests on the chain")
     )
+    if (first := history.suspects.sound_at) is not None and first < history.cursor:
+        doubt = f"a machine may have spoilt the steps from {first} on. No replay has cleared them"
+        checks["review"] = Check("failed", doubt)
     return Verification(
         ok=all(check.result != "failed" for check in checks.values()),
         committed_steps=history.cursor,
