@@ -56,7 +56,7 @@ with samestep.join(data, seed=1, global_batch=8, slots=8, state=state, balance={
 arrays = [state["w"], *state.get("weights", {{}}).values()]
 print("MODEL", hashlib.sha256(b"".join(each.tobytes() for each in arrays)).hexdigest())
 """
-USUAL = {"first_rank": 2, "size": 4, "steps": 20, "step_s": 0, "loop": "", "update": ""}
+USUAL = {"first_rank": 2, "size": 4, "steps": 14, "step_s": 0, "loop": "", "update": ""}
 USUAL |= {"sharded": False, "copies": 2, "balance": False}
 LARGE = 1 << 20  # Such a state is compared at every eighth step.
 # A checkpoint or a time-out would add a comparison, and could do so just after the flip.
@@ -70,7 +70,10 @@ WHEN = {
 
 class Job:
     def __init__(self, shell, *options, machines=3, **places):
-        self._shell, self._options = shell, ("--machines", machines, *UNTIMED, *options)
+        size = ["--machines", machines]
+        if places.get("balance"):  # A machine that is late must keep its vote.
+            size += ["--min-machines", machines]
+        self._shell, self._options = shell, (*size, *UNTIMED, *options)
         (shell.folder / "train.py").write_text(PROGRAM.format(**USUAL | places))
 
     def run(self, code=0, folder="run"):

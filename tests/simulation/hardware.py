@@ -1,4 +1,4 @@
-"""One machine's memory changes its state, or the program does so on one rank, among other faults.
+"""One machine's memory changes its state or pieces, or the program changes one rank's state.
 
 Only a faulty machine is named or kept out. A halt that names the first wrong step is right about
 it. No job commits on top of a wrong step that it has reviewed, or past the program's mistake.
@@ -6,14 +6,16 @@ it. No job commits on top of a wrong step that it has reviewed, or past the prog
 
 import re
 from functools import partial
+from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from samestep.core.entries import Commit, Finding, Finish, Halt, Policy
+from samestep.core.entries import Commit, Finding, Finish, Halt, Policy, Tie
 from samestep.core.errors import TURNED_AWAY
+from samestep.core.messages.shards import NewWeights, Writing
 
 from . import job as jobs
-from . import program
+from . import program, shards
 from .drifts import Drifts
 from .referee import Referee
 from .world import require
@@ -23,10 +25,13 @@ class Flips(Drifts):
     home, first, chance = None, 0, 0.0  # The faulty machine, and how often it errs after `first`.
 
     def passed(self, worker, task):
-        if worker.agent.home is self.home and task.step >= self.first:
-            errs = not self.happened or self._world.random.random() < self.chance
-            self.once.update([worker] * errs)
+        if not isinstance(worker, Holder) and self.errs(worker, task.step):
+            self.once.add(worker)
         super().passed(worker, task)
+
+    def errs(self, worker, step):
+        is_faulty = worker.agent.home is self.home and step >= self.first
+        return is_faulty and (not self.happened or self._world.random.random() < self.chance)
 
 
 class HardwareReferee(Referee):
@@ -52,6 +57,9 @@ class HardwareReferee(Referee):
                 events["faulty machine named"] += bool(is_faulty)
                 events["faulty machine kept out"] += entry.is_final
                 self._in_doubt = True
+                events[f"wrong {entry.what}"] += 1
+            case Tie():
+                self._in_doubt = True
             case Commit() | Finish() if self._in_doubt:
                 require(not flips.always, "the job went on without the program's change")
                 require(self.first_wrong_step() is None, "the job went on after a wrong step")
@@ -73,13 +81,55 @@ class HardwareJob(jobs.Job):
             super().left(agent, exit_order)
 
 
+class Holder(shards.ShardedWorker):
+    def _update(self, piece, writing, state):
+        if (flips := self.job.referee.drifts).errs(self, self.step):
+            flips.happened, state = True, state if writing is Writing.IN_PLACE else state.copy()
+            state[0] ^= 1
+        super()._update(piece, writing, state)
+
+    def _for_pieces(self, message, data):
+        if isinstance(message, NewWeights):
+            self.job.referee.published[self.step, message.piece] = data.tobytes()
+        super()._for_pieces(message, data)
+
+
+class HolderAgent(shards.ShardedAgent):
+    def start(self, local_rank, rank, world_size):
+        self.local_workers[local_rank] = Holder(self, local_rank)
+
+
+class HolderReferee(HardwareReferee, shards.ShardedReferee):
+    def __init__(self, job):
+        super().__init__(job)
+        self.published = {}
+
+    def first_wrong_step(self):
+        with patch.object(HolderReferee, "_sound", True):
+            wrong = [
+                step
+                for (step, piece), weights in self.published.items()
+                if weights != shards.weights_of(piece, self.piece_at(step + 1, piece)).tobytes()
+            ]
+        return min(wrong, default=super().first_wrong_step())
+
+
+class HolderJob(HardwareJob, shards.ShardedJob):
+    AGENT, REFEREE = HolderAgent, HolderReferee
+
+
 class HardwareFaults(jobs.JobFaults):
     def __init__(self, job, budget, most):
         super().__init__(job, min(budget, most))
         self.kinds = [each for each in self.kinds if each != "misbehave"] + ["kill_worker"]
 
 
-def simulate(world):
+def simulate_holders(world):
+    with shards.with_pieces(is_shared=True):
+        simulate(world, HolderJob)
+
+
+def simulate(world, job_class=HardwareJob):
     random = world.random
     machines = random.choice([3, 4, 6])
     policy = Policy(
@@ -90,7 +140,7 @@ def simulate(world):
         checkpoint_every_s=random.choice([0.2, 300.0]),
     )
     with jobs.shrunk(random):
-        job = HardwareJob(
+        job = job_class(
             world,
             coordinators=random.choice([1, 3]),
             workers=[random.choice([1, 1, 2])] * (machines + 1),

@@ -39,7 +39,7 @@ SCENARIOS = {
     "stores": stores.simulate,
     "forks": forks.simulate,
     "hardware": hardware.simulate,
-    "holders": partial(hardware.simulate, job_class=hardware.HolderJob),
+    "holders": hardware.simulate_holders,
     "stages": stages.simulate,
     "pools": pools.simulate,
     "sets": sets.simulate,
