@@ -31,6 +31,9 @@ A wrong slot or published update is different: the machine could repeat its erro
 the other holder's update then fails to match them. The second guess was to blame the owner whenever the replay differs. But a machine that spoils all its pieces complains of its partner's too. So a
 `Tie` records both digests, and the replay's own digest of that piece decides. Votes therefore have a digest for each piece, and no longer for each copyset, which changes with the machines. It costs a second replay.
 
+The simulator's `holders` then failed 16 of 300 seeds. In five, the two could not be left out, the owner repeated its error, and the sound holder was named. In six, the suspect published wrong weights in its own review, and
+a sound step was called wrong. So in a review every holder tries each update before the vote. The rest were the referee's own fault, or were not traced.
+
 ## The program or the machine
 
 No test of the bits tells them apart: a fault may be large, and a mistake small. What can be had is whether the difference comes again, and where.
@@ -42,7 +45,8 @@ No test of the bits tells them apart: a fault may be large, and a mistake small.
 | Does so on rank 0 once, by a clock or a file | A difference on rank 0 halts the job after the review. The price: so does a single flip there, until a resume |
 | Lacks something in `state`, so that a restarted worker drifts | The odd worker needs a sound *twin* that got its state at the same step. Without that rule the self-test's failure would become a finding, and a replay from step 0 would pass |
 | Is not deterministic | It differs on a second machine in the review, or on half of the machines in a run |
-| Does so on another rank once, by a clock or a file | **It is not caught.** This is also how every test plants a passing fault, so no rule can have both. The log and `status` name the machine |
+| Changes a rate or a counter on another rank once, by a clock or a file | Faults hit bytes by their share, and nearly all bytes are in arrays. So this halts after the review too. An independent test found four such programs ending with 0 in the first version |
+| Changes an array in that way | **It is not caught.** This is also how every test plants a passing fault, so no rule can have both. The log and `status` name the machine |
 
 A machine is kept out only after two findings under two ranks, and only for that run: whoever resumes may have mended it. Its record stays, so one more finding is then enough.
 
@@ -67,10 +71,11 @@ the first above it is kept too.
 ## Evidence
 
 The simulator's `hardware` has one machine flip its state once, always or one time in four, or the program change one rank, under the other faults. In its first 600 seeds, 304 reviews passed, 187 machines were kept out, 40 halts named the first wrong step
-and 143 blamed the program. The referee checks each of these from its own account, and catches three planted bugs. It has no faults in pieces: only tests on real processes do.
+and 143 blamed the program. The referee checks each of these from its own account, and catches three planted bugs.
 
 ## Left open
 
 - `odd-machine-halts-a-replay` does not fall to this. There all states agree, and it is the sums that differ from the ledger, which says nothing of any one machine. An audit of the replayed step could.
 - A retry for another fault, between a flip and its comparison, gives other bits, and exits 4 with no finding.
-- A holder whose trial of an update differs before the commit, which is checked only at a view's first step, also exits 4 with no finding.
+- With `copies=1`, nothing is compared with a holder's piece.
+- A program that differs at random can have a sound machine kept out, for as long as it takes to differ on another. The job then halts, and clears that machine.

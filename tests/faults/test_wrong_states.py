@@ -166,6 +166,12 @@ def test_a_single_change_on_rank_0_is_not_undone_unasked(shell):
     assert model(job.run()) == job.sound_model()
 
 
+def test_a_single_change_of_a_plain_value_is_not_undone_unasked(shell):
+    job = Job(shell, loop=f"state['rate'] = 0.5 if {WHEN['once']} else state.get('rate', 1.0)")
+    assert "a value that is not in an array" in job.with_fault(code=4).messages[-1]
+    assert job.suspects() == []
+
+
 def test_the_machine_of_rank_0_is_kept_out_if_it_differs_under_another_rank_too(shell):
     job = Job(shell, first_rank=0, loop=f"if {WHEN['always']}: flip(state['w'], 0)")
     assert model(job.with_fault()) == job.sound_model()

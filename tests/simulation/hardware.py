@@ -88,10 +88,10 @@ class Holder(shards.ShardedWorker):
             state[0] ^= 1
         super()._update(piece, writing, state)
 
-    def _for_pieces(self, message, data):
+    def hear(self, message, data):
         if isinstance(message, NewWeights):
             self.job.referee.published[self.step, message.piece] = data.tobytes()
-        super()._for_pieces(message, data)
+        super().hear(message, data)
 
 
 class HolderAgent(shards.ShardedAgent):

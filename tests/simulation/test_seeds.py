@@ -59,6 +59,7 @@ MUST_HAPPEN = {
         *("faulty machine kept out", "review passed", "first wrong step named"),
         "difference that follows the rank",
     },
+    "holders": {"Tie", "wrong piece", "wrong update", "review passed", "first wrong step named"},
     "forks": {"fork", "fork at the end", "commit without every rank", "Halt with STOPPED"},
     "links": {
         *("takeover", "damaged payload", "new world size", "View from CHECKPOINT"),
@@ -89,6 +90,7 @@ _QUICKLY_FOUND = {
             ("stores", 0, 300),
             ("departures", 0, 150),
             ("hardware", 0, 150),
+            ("holders", 0, 150),
             ("forks", 0, 300),
             ("links", 0, 600),
         ]

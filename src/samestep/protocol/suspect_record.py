@@ -56,7 +56,8 @@ class SuspectRecord:
                 self.kept_out.update([home] * entry.is_final)
                 self.in_review.append(entry)
             case Halt(acquits=True):
-                self.latest = {home: x for home, x in self.latest.items() if x.is_final}
+                settled = (x for x in self.latest.values() if x not in self.in_review)
+                self.latest = {each.machine.home: each for each in settled if each.is_final}
                 self.counts = Counter({home: self.counts[home] for home in self.latest})
                 self.in_review, self.tie = [], None
             case Run() if entry.number != self._run:

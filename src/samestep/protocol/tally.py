@@ -48,6 +48,7 @@ class Tally:
         self.pieces: HeldPieces | None = None
         self.audits: dict[int, Report] = {}
         self.difference = ""  # See `Vote`. The step cannot pass, but the votes are still counted.
+        self.differs_plainly = False
         self._polls: defaultdict[str, Poll] = defaultdict(Poll)
         self._piece_digests: dict[int, int] = {}
         self._ranks: dict[str, int] = {}
@@ -57,6 +58,7 @@ class Tally:
         if (vote.view, vote.step) != (self.view, self.step):
             return
         self.difference = self.difference or vote.difference
+        self.differs_plainly |= vote.differs_plainly
         if vote.findings != self._last_merged:
             self._merge(vote.findings, vote.ranks)
         for field, ballots in vote.ballots.items():
@@ -144,6 +146,7 @@ class Tally:
             pieces=self.pieces,
             ballots={field: Ballots(x.since, x.dissent) for field, x in self._polls.items()},
             difference=self.difference,
+            differs_plainly=self.differs_plainly,
             admitted_at=self.admitted_at,
             audits=self.audits,
         )
@@ -218,7 +221,9 @@ class Tally:
         if self.difference:  # Whatever else differs may follow from that.
             state, weights = ours.state or theirs.state, ours.weights or theirs.weights
             self._ranks = ranks | self._ranks
-            self.findings = replace(ours, state=state, weights=weights)
+            self.differs_plainly |= len({ours.plain, theirs.plain} - {0}) > 1
+            plain = ours.plain or theirs.plain
+            self.findings = replace(ours, state=state, weights=weights, plain=plain)
             return
         if key := _differing(ours.modes, theirs.modes):
             raise MustHalt(
@@ -257,6 +262,7 @@ class Tally:
             modes_set=ours.modes_set or theirs.modes_set,
             layout=ours.layout or theirs.layout,
             saved=tuple(sorted({*ours.saved, *theirs.saved})[:MOST_NAMED]),
+            plain=ours.plain or theirs.plain,
             keepers=merged(ours.keepers, theirs.keepers),
             lost=dict(sorted([*ours.lost.items(), *theirs.lost.items()])),
         )

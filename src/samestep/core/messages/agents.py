@@ -96,6 +96,7 @@ class Directive(Record, frozen=True, tag=True):
     may_save: bool = False  # A replay may have to write this step's checkpoint again.
     plan: SavePlan = SavePlan()  # For `save`.
     step_s: float = 0.0  # See `Go`.
+    all_try: bool = False  # Every holder of a piece tries its update, since one is a suspect.
     void: bool = False  # At a roll call: this step's results were spoilt, so forget them.
     voids: int = 0  # Whenever this rises, likewise. See `AuditRecord`.
     audit: Audit | None = None
@@ -232,6 +233,7 @@ class Findings(Record, frozen=True):
     # Digests of the weights of its `Sharded`. They are compared at every step, and not recorded.
     weights: dict[str, int] = field(default_factory=dict)
     keepers: dict[str, Keepers] = field(default_factory=dict)  # By the data's name.
+    plain: int = 0  # With `state`, a digest of the parts that are not arrays.
 
     def with_work(self, digests: dict[str, int]) -> "Findings":
         """A new worker may have built another first state, so a proof compares what came of it."""
@@ -270,7 +272,8 @@ class Vote(Record, frozen=True, tag=True):
     admitted_at: dict[int, int] = field(default_factory=dict)
     pieces: HeldPieces | None = None
     ballots: dict[str, Ballots] = field(default_factory=dict)  # For `state` and `weights`.
-    difference: str = ""  # How those, or the copies of a piece, differ among these machines.
+    difference: str = ""  # How those, or the copies of a piece, differ among these machines,
+    differs_plainly: bool = False  # and whether their `Findings.plain` do.
     audits: dict[int, Report] = field(default_factory=dict)  # By place.
 
 

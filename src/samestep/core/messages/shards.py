@@ -80,7 +80,7 @@ class HeldPieces(Record, frozen=True):
 
 
 class Misfit(Record, frozen=True):
-    """After a commit, a holder's update has given other weights than the owner's had."""
+    """A holder's update has given other weights than the owner's had."""
 
     step: int
     piece: int

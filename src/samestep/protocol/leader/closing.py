@@ -56,7 +56,7 @@ def close_step(
     tie = history.suspects.tie
     if tie and not tie.of_weights and (found := odd_states.break_tie(term, tally, is_spoilt=False)):
         return found
-    if step == history.cursor:
+    if step == history.cursor and not tie:
         suspects.require_certainty(history, tally.since)
     stopping.require_proof(step)
     is_owed = step - 1 in history.matching.owed and term.recorded_state(step) is not None

@@ -10,7 +10,7 @@ may differ for that reason. A sound *twin*, which got its state at the same step
 from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping
 
-from samestep.core.entries import Claim, Finding, Machine, Tie, View, Wrong
+from samestep.core.entries import Claim, Finding, Machine, StateSource, Tie, View, Wrong
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import ExitOrder, Heartbeat
 from samestep.protocol.halt import MustHalt
@@ -21,11 +21,22 @@ from samestep.protocol.tally import Tally
 
 LEAST_MACHINES = 3
 _RANK_0 = "programs often treat rank 0 differently"
+_PLAIN = "faults seldom hit a value that is not in an array"
 _NO_TWIN = "that machine's worker was not started together with any sound one"
 
 
 def judge(term: Term, view: View, tally: Tally) -> Finding | Tie:
     """Call with a tally that has a `difference`, once no more votes are to come."""
+    try:
+        return _judge(term, view, tally)
+    except MustHalt as halt:
+        # Faults seldom meet. And a resume replays from before the last comparison in any case.
+        if {each.what for each in term.history.suspects.in_review} == {Wrong.STATE}:
+            raise suspects.Acquittal(halt.exit_order.reason) from None
+        raise
+
+
+def _judge(term: Term, view: View, tally: Tally) -> Finding | Tie:
     if not (odd := tally.odd_ranks()):
         return _judge_pieces(term, view, tally)
     seats = _seats(view)
@@ -36,6 +47,7 @@ def judge(term: Term, view: View, tally: Tally) -> Finding | Tie:
     machine = machines.pop()
     sound_at, difference, doubt = _weigh(term, view, tally.difference, odd, tally.since)
     doubt = _RANK_0 if 0 in odd else doubt * (machine.home not in term.history.suspects.latest)
+    doubt = _PLAIN if tally.differs_plainly else doubt
     return suspects.convict(
         term, machine, Wrong.STATE, sound_at, difference, odd_ranks=odd, doubt=doubt
     )
@@ -45,6 +57,8 @@ def judge_misfit(term: Term, view: View, heartbeat: Heartbeat, since: Mapping[in
     """A holder's update has given other weights than the piece's owner has published."""
     misfit, failure = heartbeat.misfit, heartbeat.failure
     assert misfit is not None and failure is not None
+    if not since and view.source is not StateSource.LIVE:
+        since = dict.fromkeys(range(view.world_size), view.start)
     digests = [(misfit.owner, misfit.published), (heartbeat.machine, misfit.found)]
     return _tie(term, view, misfit.step, misfit.piece, digests, failure.reason, since, True)
 

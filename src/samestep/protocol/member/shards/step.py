@@ -12,7 +12,6 @@ from functools import partial
 import numpy as np
 
 from samestep.core.entries import Machine, digest_of
-from samestep.core.errors import Exit
 from samestep.core.messages.agents import Action
 from samestep.core.messages.peers import OfSums, SubtreeOffer, SubtreeWanted
 from samestep.core.messages.shards import (
@@ -39,7 +38,7 @@ from samestep.core.shards.specs import (
     WEIGHTS,
     Specs,
 )
-from samestep.protocol.halt import MustHalt, OtherWeights
+from samestep.protocol.halt import OtherWeights
 from samestep.protocol.member.backlog import Backlog
 from samestep.protocol.member.exchange import Exchange
 from samestep.protocol.member.gauge import Gauge
@@ -196,8 +195,7 @@ class ShardedStep:
         if self._awaited or None in self._tried.values() or not pieces.is_complete:
             return False
         for piece, checksum in self._tried.items():
-            if checksum != self._weights[piece][1]:
-                raise MustHalt(Exit.NOT_REPRODUCIBLE, self._other_weights(piece))
+            self._compare(piece, self._owner_of(piece), self._weights[piece][1], checksum or 0)
         return all(piece in self._sums for piece in self._updated or () if piece in pieces.owners)
 
     def for_vote(self) -> HeldPieces | None:
@@ -224,7 +222,7 @@ class ShardedStep:
                 continue
             worker, held = min(workers, key=loads.__getitem__), pieces.held[piece]
             loads[worker] += lengths[piece]
-            owner = self._layout.view.machines[pieces.owners[piece]]
+            owner = self._owner_of(piece)
             check = partial(self._check_written, piece, owner, self._weights[piece][1])
             order = Update(piece, Writing.COPY if held.readers else Writing.IN_PLACE)
             self._order(worker, order, held.data, pieces.write(piece, worker, check))
@@ -303,13 +301,16 @@ class ShardedStep:
                 self._exchange.contribute(self._specs.weights(piece), (0, 1), weights)
 
     def _check_written(self, piece: int, owner: Machine, published: int, done: PieceDone) -> None:
-        if done.weights != published:
-            misfit = Misfit(self._step, piece, owner, published, done.weights)
-            raise OtherWeights(self._other_weights(piece), misfit)
+        self._compare(piece, owner, published, done.weights)
 
-    def _other_weights(self, piece: int) -> str:
-        return (
-            f"step {self._step}: two runs of the update gave other weights for piece {piece} "
-            "of the sharded state. The functions given to `Sharded` and its `update` must "
-            "depend only on the piece and on `state`, and change only the piece."
-        )
+    def _owner_of(self, piece: int) -> Machine:
+        return self._layout.view.machines[self._pieces.owners[piece]]
+
+    def _compare(self, piece: int, owner: Machine, published: int, found: int) -> None:
+        if found != published:
+            raise OtherWeights(
+                f"step {self._step}: two runs of the update gave other weights for piece {piece} "
+                "of the sharded state. The functions given to `Sharded` and its `update` must "
+                "depend only on the piece and on `state`, and change only the piece.",
+                Misfit(self._step, piece, owner, published, found),
+            )
