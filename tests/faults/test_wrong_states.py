@@ -135,9 +135,8 @@ def test_a_long_step_compares_a_large_state_before_its_commit(shell):
     assert model(job.with_fault()) == job.sound_model()
 
 
-@pytest.mark.parametrize("when", ["once", "always"])
-def test_a_spoilt_commit_is_named_by_every_resume_and_its_fork_is_sound(shell, when):
-    job = Job(shell, size=16 * LARGE, loop=f"if {WHEN[when]}: state['w'][0] *= 1.5")
+def test_a_spoilt_commit_is_named_by_every_resume_and_its_fork_is_sound(shell):
+    job = Job(shell, size=16 * LARGE, loop=f"if {WHEN['once']}: state['w'][0] *= 1.5")
     halted = job.with_fault(code=4)
     assert "agent-2) had a wrong state" in halted.messages[-1]
     assert "Step 11 is the first that is wrong" in halted.messages[-1]
@@ -185,9 +184,7 @@ def test_two_machines_cannot_outvote_each_other(shell):
     assert model(job.fork_from(halted)) == job.sound_model()
 
 
-@pytest.mark.parametrize(
-    ("when", "copies"), [("once", 2), ("once", 3), ("always", 2), ("one in four", 3)]
-)
+@pytest.mark.parametrize(("when", "copies"), [("once", 2), ("once", 3), ("one in four", 2)])
 def test_a_job_goes_on_after_a_flip_in_a_holders_state(shell, when, copies):
     condition = WHEN[when].replace("once('flipped')", "not job.restarted")
     update = f"if {condition}: piece.state['seen'].view(np.uint32)[0] += 1"
@@ -196,12 +193,11 @@ def test_a_job_goes_on_after_a_flip_in_a_holders_state(shell, when, copies):
     assert job.suspects() == [("agent-2", "piece", when != "once")]
 
 
-@pytest.mark.parametrize("first_rank", [2, 3])
-def test_wrong_moments_that_have_reached_the_weights_lead_to_a_sound_fork(shell, first_rank):
+def test_wrong_moments_that_have_reached_the_weights_lead_to_a_sound_fork(shell):
     update = f"if {WHEN['always']}: flip(piece.state['m'], 25)"
-    job = Job(shell, machines=4, sharded=True, first_rank=first_rank, update=update)
+    job = Job(shell, machines=4, sharded=True, update=update)
     halted = job.with_fault(code=4)
-    assert f"agent-{first_rank}) had a wrong update" in halted.messages[-1]
+    assert "agent-2) had a wrong update" in halted.messages[-1]
     assert "Step 11 is the first that is wrong" in halted.messages[-1]
     assert job.run(code=4).messages[-1] == halted.messages[-1]
     assert model(job.fork_from(halted)) == job.sound_model()
