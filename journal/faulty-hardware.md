@@ -27,6 +27,9 @@ Once a tally has a difference, nothing but a finding or a halt may end the view,
 
 A wrong slot or published update is different: the machine could repeat its error and so hide it. There it is left out, for a spare or by shrinking. A job that can do neither halts.
 
+An independent test gave one machine wrong slots, and later a wrong state. The state's review began after the first wrong slot, and its fork ended in a wrong model. So a review that differs where the state was still sound now becomes
+that of a wrong slot. Doing so for every finding would have one flipped bit cost 32 audits' worth of steps.
+
 **Two holders.** The usual piece has two, so there is no majority. My first guess was that the holder which complains is the faulty one. It is as often the sound one: an owner with wrong moments publishes wrong weights, and
 the other holder's update then fails to match them. The second guess was to blame the owner whenever the replay differs. But a machine that spoils all its pieces complains of its partner's too. So a
 `Tie` records both digests, and the replay's own digest of that piece decides. Votes therefore have a digest for each piece, and no longer for each copyset, which changes with the machines. It costs a second replay.

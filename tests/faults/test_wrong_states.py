@@ -40,7 +40,7 @@ def update(piece):
 def body(step):
     time.sleep({step_s})
     for part in step.parts:
-        part.contribute("g", np.sin(state["w"][:4] + np.float32(part.ids.sum())))
+        part.contribute("g", np.sin(state["w"][:4] + np.float32(part.ids.sum())) * ({factor}))
         for name, each in weights.items() if {sharded} else ():
             moments.contribute(part, name, np.full_like(each, part.ids.sum() % 7))
     if {sharded}:
@@ -57,7 +57,7 @@ arrays = [state["w"], *state.get("weights", {{}}).values()]
 print("MODEL", hashlib.sha256(b"".join(each.tobytes() for each in arrays)).hexdigest())
 """
 USUAL = {"first_rank": 2, "size": 4, "steps": 14, "step_s": 0, "loop": "", "update": ""}
-USUAL |= {"sharded": False, "copies": 2, "balance": False}
+USUAL |= {"sharded": False, "copies": 2, "balance": False, "factor": 1}
 LARGE = 1 << 20  # Such a state is compared at every eighth step.
 # A checkpoint or a time-out would add a comparison, and could do so just after the flip.
 UNTIMED = "--checkpoint-every", 100_000, "--machine-timeout", 600, "--deadline", 600
@@ -143,6 +143,14 @@ def test_a_spoilt_commit_is_named_by_every_resume_and_its_fork_is_sound(shell):
     assert job.run(code=4).messages[-1] == halted.messages[-1]
     assert job.status()["in_doubt_from"] <= 11
     assert "may have spoilt the steps" in shell.run("verify", "--dir", "run", code=1).out
+    assert model(job.fork_from(halted)) == job.sound_model()
+
+
+def test_a_machine_with_a_wrong_state_may_have_had_wrong_slots_before(shell):
+    factor = "1.5 if step.number >= 3 and is_faulty() else 1"
+    job = Job(shell, "--keep-every", 6, factor=factor, loop=f"if {WHEN['once']}: state['w'] += 1")
+    halted = job.with_fault(code=4)
+    assert "agent-2) had a wrong slot" in halted.messages[-1]
     assert model(job.fork_from(halted)) == job.sound_model()
 
 

@@ -106,6 +106,8 @@ def close_step(
         return EndOfView(f"without rank {view.survivor}, {mismatch}")
     if tie and (found := odd_states.break_tie(term, tally, is_spoilt=bool(mismatch))):
         return found
+    if mismatch and (found := suspects.widened(term)):
+        return found
     if mismatch and (halt := suspects.spoilt(history, step, mismatch)):
         raise halt
     if mismatch:

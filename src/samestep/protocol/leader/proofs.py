@@ -270,6 +270,8 @@ def refuted(
         if in_results and step < history.cursor:
             fork = fork_command(step)
             remedy += f" If it has spoilt the committed step, compute that anew with {fork}."
+            if (sound_at := history.audits.sound_at) is not None and sound_at < step:
+                remedy += f" A lasting fault may have begun sooner: to be safe, fork at {sound_at}."
     if would_lack_modes(history, step):
         remedy += (
             " Releases up to 0.2 did not save the modes of layers. If the loop changes one, "

@@ -16,6 +16,8 @@ If the review gives other results than the ledger holds, the job halts, and so d
 from collections.abc import Collection, Mapping, Sequence
 from math import inf
 
+from msgspec.structs import replace
+
 from samestep.core.entries import Finding, Machine, Tie, Wrong
 from samestep.core.errors import Exit
 from samestep.protocol.halt import MustHalt
@@ -144,6 +146,17 @@ def _ranks(machine: Machine, machines: Sequence[Machine]) -> range:
 
 
 # How a review ends.
+
+
+def widened(term: Term) -> Finding | None:
+    """Call if a review differs. If the state was still sound, the suspect's slots are in doubt."""
+    history, step = term.history, term.directive.step
+    findings = history.suspects.in_review
+    is_explained = any(each.what.is_work or each.sound_at < step for each in findings)
+    if not findings or is_explained or history.is_unproven or history.suspects.tie:
+        return None
+    sound_at = min(history.audits.sound_at_of(findings[-1].machine), step)
+    return replace(findings[-1], step=step, what=Wrong.SLOT, sound_at=sound_at)
 
 
 def spoilt(history: History, step: int, mismatch: str) -> MustHalt | None:
