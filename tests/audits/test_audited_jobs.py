@@ -100,6 +100,14 @@ def test_the_default_names_a_machine_that_is_always_a_little_wrong(shell, argume
     assert "Step 30 is the first that is wrong" in run.err
 
 
+def test_a_machine_that_multiplies_one_element_by_1024_is_kept_out_before_any_commit(shell):
+    arguments = "plain", "--balance", "--steps=40"
+    fault = "--factor=1024 if machine == 2 and step >= 30 else 1"
+    run = Run(shell, *arguments, fault, machines=4)
+    assert {machine for _, machine in run.blamed} == {2}
+    assert run.results == unaudited(shell, *arguments)
+
+
 def test_the_default_repeats_one_slot_in_a_hundred_and_every_slot_in_turn(shell):
     run = Run(shell, "sharded", "--steps=205")
     assert run.passed == dict.fromkeys([50, 100, 150, 200], (1, 1, 1)) and not run.doubts

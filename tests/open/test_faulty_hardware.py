@@ -19,10 +19,6 @@ UNTIMED = "--checkpoint-every", 100_000, "--machine-timeout", 600, "--deadline",
 JOB = "run", "--dir", "run", "--coordinators", 1, "--machines", 3, *UNTIMED, "train.py"
 
 
-class WrongModel(Exception):
-    pass
-
-
 def on_faulty_hardware(shell, *, scale="1", loop=""):
     write(shell, before=f"{BEFORE}scale = lambda part: {scale}", loop=loop, steps=140)
     (shell.folder / "faulty").touch()
@@ -36,13 +32,6 @@ def ended(shell):
     shell.until(lambda: job.process.poll() is not None)
     assert job.process.returncode in (0, 4), job.err
     return job
-
-
-@pytest.mark.xfail(strict=True, reason="wrong-gradient-unseen", raises=WrongModel)
-def test_a_machine_with_wrong_gradients_is_noticed(shell):
-    job = on_faulty_hardware(shell, scale="1024 if part.step >= 30 and is_faulty() else 1")
-    if job.process.returncode == 0 and result(job) != 140:
-        raise WrongModel
 
 
 def test_each_message_after_a_flipped_bit_has_a_fork_that_gives_the_right_model(shell):

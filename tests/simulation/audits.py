@@ -10,11 +10,22 @@ from msgspec.structs import replace
 
 from samestep.core.entries import Commit, Doubt, Finding, Recover
 from samestep.core.errors import Exit
+from samestep.protocol import audit_plan
+from samestep.protocol.audit_record import AuditRecord
+from samestep.protocol.layout import ranks_by_place
+from samestep.protocol.leader import verdicts
 
 from . import job as jobs
 from . import shards
 from .referee import Referee
 from .world import require
+
+BUGS = {
+    "opinions are not compared": (verdicts.first_difference, "> 1", "> 9"),
+    "the majority is blamed": (verdicts.weigh, "in sides.values() for", "in [upheld] for"),
+    "a machine audits itself": (audit_plan.pairs, "place + 1 + ", "place + "),
+    "disputed results are kept": (AuditRecord.apply, "self.voids += bool(", "bool("),
+}
 
 
 class AuditReferee(Referee):
@@ -23,7 +34,8 @@ class AuditReferee(Referee):
     def reported(self, index, entry):
         job, events = self._job, self._world.events
         match entry:
-            case Commit(audited=audited) if audited and sum(map(bool, audited.held)) > 1:
+            case Commit(audited=audited) if self._has_two_voters(entry.step):
+                require(audited, f"step {entry.step} was not open to audits")
                 is_whole = sum(audited.passed) == entry.slots
                 events["step audited whole" if is_whole else "sample"] += any(audited.passed)
                 require(is_whole or job.policy.audit < 1, f"step {entry.step} was not audited")
@@ -35,6 +47,11 @@ class AuditReferee(Referee):
         if isinstance(entry, Commit):
             self._has_unaudited |= not entry.audited or sum(entry.audited.passed) < entry.slots
         super().reported(index, entry)
+
+    def _has_two_voters(self, step):
+        view = self.history.view
+        ranks = self._computed.get((view.number, step), set())
+        return sum(not ranks.isdisjoint(each) for each in ranks_by_place(view)) > 1
 
     def _halted(self, halt):
         history = self.history

@@ -16,7 +16,7 @@ from samestep.protocol.suspect_record import SuspectRecord
 from samestep.storage import pool_sets
 from samestep.storage.archive import Archive
 
-from . import keepers, planted, seats, stages
+from . import audits, keepers, planted, seats, stages
 from .runner import run_seed
 from .world import Violation
 
@@ -73,6 +73,7 @@ PLANTED = {
         ("churn", _CHURN_BUGS),
         ("seats", seats.SEAT_BUGS),
         ("stages", stages.BUGS),
+        ("audits", audits.BUGS),
     ]
     for name, bug in bugs.items()
     if name not in _CAUGHT_BY_STORIES

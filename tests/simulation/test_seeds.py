@@ -60,6 +60,7 @@ MUST_HAPPEN = {
         "difference that follows the rank",
     },
     "holders": {"Tie", "wrong piece", "wrong update", "review passed", "first wrong step named"},
+    "audits": {"sample", "step audited whole", "doubt: DISPUTE", "Finding", "pieces moved"},
     "forks": {"fork", "fork at the end", "commit without every rank", "Halt with STOPPED"},
     "links": {
         *("takeover", "damaged payload", "new world size", "View from CHECKPOINT"),
@@ -92,6 +93,7 @@ _QUICKLY_FOUND = {
             ("hardware", 0, 150),
             ("holders", 0, 150),
             ("forks", 0, 300),
+            ("audits", 0, 150),
             ("links", 0, 600),
         ]
         for first in range(0, seeds, 150)
