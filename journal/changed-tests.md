@@ -443,3 +443,10 @@ Only `test_an_added_machine_has_the_data_that_its_step_function_reads` failed. I
 | `test_one_wrong_slot_is_outvoted_and_never_committed` | The step's six slots pass on two machines, since the review leaves the suspect out. A later step must pass six, on whichever machines |
 | The referee of the simulator's `audits` | It allows the halt that asks for a spare, only in a job with no fixed slots and with a commit that was not audited whole |
 | The planted bug "no proof is blamed" | The same phrase, in the method that it has moved to |
+
+## Audits of slots
+
+| Test | What happened | Change |
+| --- | --- | --- |
+| `test_a_machine_with_wrong_gradients_is_noticed`, an expected failure | Its job had no `balance`, so it makes no audit. And its fault went by `job.rank`, which an auditor takes on | Replaced by `tests/audits/test_audited_jobs.py`, whose faults go by the machine. It requires the machine's name, and the sound run's bits |
+| The outside check of pools | It took an audit's call for a wrong share, or for a retry | `audit_calls.py` sets those calls apart. What they read and get is still checked, and a new rule holds them to 2% |

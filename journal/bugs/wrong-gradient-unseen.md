@@ -1,9 +1,12 @@
-# Wrong gradients from a trusted machine are committed (open)
+# Wrong gradients from a trusted machine were committed
 
 **Found by** an independent test, in which the program planted the fault.
 
-**How it shows.** From step 30, one machine's gradients are 1,024 times too large. The job exits 0 with a wrong model.
+**How it showed.** From step 30, one machine's gradients were 1,024 times too large. The job exited 0 with a wrong model.
 
-**Cause.** Only a new worker's slots are computed twice. [Faulty hardware](../faulty-hardware.md) has the options, none of which is built.
+**Cause.** Only a new worker's slots were computed twice.
 
-**Test.** `test_a_machine_with_wrong_gradients_is_noticed`, in `tests/open/test_faulty_hardware.py`, is the expected failure.
+**Mend.** [The audit](../audit.md). In the case `wrong-gradient-unseen`, step 30 is now checked whole, a spare takes the machine's place, and no wrong step is committed. A job with neither
+`balance` nor sharded state still needs `--audit`.
+
+**Tests.** `test_a_machine_that_multiplies_one_element_by_1024_is_kept_out_before_any_commit` and its neighbours, in `tests/audits/test_audited_jobs.py`.
