@@ -45,7 +45,9 @@ Nothing knows of `GradScaler`. False alarms are rationed instead, which also ser
 
 - I let an audited step take twice the usual time before a late machine is covered, and counted such steps among the usual ones. The simulator's program diverges, so six of its first 25 steps were checked whole, and a paused
   machine was no longer covered at all. Lateness now goes by unaudited steps.
-- The issue takes any worker of a sharded job to be able to compute any slot. Without `balance` that is not promised, so there the default gives way to the program.
+- The issue takes any worker of a sharded job to be able to compute any slot. Without `balance` or `--pool` nobody has said so. I first audited such jobs anyway, unless the step function read
+  carried data, and gave up with a warning if every rank differed. An independent test broke that guess three ways, in jobs with no fault. A counter in the step function that was first read at step 110 had counted the repeats, and
+  gave **another model in silence**. A generator for each rank gave exit 4. A term that only rank 0 adds got a sound machine named. Those jobs now need `--audit`.
 
 ## The cost
 

@@ -7,6 +7,6 @@
 **Cause.** Only a new worker's slots were computed twice.
 
 **Mend.** [The audit](../audit.md). In the case `wrong-gradient-unseen`, step 30 is now checked whole, a spare takes the machine's place, and no wrong step is committed. A job with neither
-`balance` nor sharded state still needs `--audit`.
+`balance` nor a sharded pool still needs `--audit`.
 
 **Tests.** `test_a_machine_that_multiplies_one_element_by_1024_is_kept_out_before_any_commit` and its neighbours, in `tests/audits/test_audited_jobs.py`.

@@ -3,6 +3,7 @@
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from samestep.core.entries import (
     Audited,
@@ -74,6 +75,13 @@ def said(*slots):
 def test_a_machine_is_blamed_only_if_nothing_else_explains_the_difference(before, now, blamed):
     verdict = weigh(said(*now), said(*before))
     assert ("program" if verdict.blames_program else [x.id for x in verdict.outvoted]) == blamed
+
+
+def test_an_agent_that_has_restarted_does_not_second_its_own_error():
+    now = said("0x 1a 2a")
+    now[0][0] = replace(now[0][0][0], id=9), now[0][0][1]
+    verdict = weigh(now, said("0x 1a"))
+    assert not verdict.blames_program and [each.id for each in verdict.outvoted] == [9]
 
 
 @pytest.mark.parametrize("words", ["0a", "0a 0a", "0a 1b", "0a 1"])

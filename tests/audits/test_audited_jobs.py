@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from samestep.core.entries import Cause, Commit, Doubt, Finding
+from samestep.core.entries import Cause, Commit, Doubt, Finding, View
 from samestep.postmortem.ledger_reader import LedgerReader
 
 pytestmark = pytest.mark.slow
@@ -29,6 +29,9 @@ class Run:
 
     def entries(self, kind):
         return [each for each in self._entries if isinstance(each, kind)]
+
+    def place_of(self, machine):
+        return [int(each.home[-1]) for each in self.entries(View)[0].machines].index(machine)
 
     @property
     def doubts(self):
@@ -77,7 +80,7 @@ def test_a_machine_that_is_wrong_again_is_kept_out(shell, arguments):
     # The steps are slow until the suspect has come back, and has been replaced.
     back = "__import__('time').sleep(0.2 * (step > 5 and not os.path.exists('job/agent-3')))"
     fault = f"--factor={back} or (1.001 if machine == 1 and step >= 5 else 1)"
-    run = Run(shell, *arguments, "--steps=300", fault, options=ALL)
+    run = Run(shell, *arguments, "--steps=300", fault, options=(*ALL, "--min-machines", 3))
     assert [(x.machine.home[-1], x.is_final) for x in run.entries(Finding)] == [
         ("1", False),
         ("1", True),
@@ -90,27 +93,31 @@ def test_a_wrong_auditor_is_blamed_and_not_the_holder(shell):
     assert Run(shell, "staged", fault, options=ALL).blamed == [(5, 0)]
 
 
-@pytest.mark.parametrize("arguments", [("plain", "--balance"), ("sharded",)])
+@pytest.mark.parametrize("arguments", [("plain", "--balance"), ("sharded", "--balance")])
 def test_the_default_names_a_machine_that_is_always_a_little_wrong(shell, arguments):
     fault = "--factor=1.001 if machine == 2 and step >= 30 else 1"
-    options = "--min-machines", 2
+    options = "--min-machines", 3  # So that none is covered, however late it is.
     run = Run(shell, *arguments, "--steps=2000", fault, options=options, codes=[4])
     assert {machine for _, machine in run.blamed} == {2}
     assert run.entries(Finding)[0].sound_at <= 30
-    assert "Step 30 is the first that is wrong" in run.err
+    held = ()
+    for commit in run.entries(Commit):  # A slow machine may have had no slot for a while.
+        if (held := commit.audited.held or held)[run.place_of(2)] and commit.step >= 30:
+            break
+    assert f"Step {commit.step} is the first that is wrong" in run.err
 
 
 def test_a_machine_that_multiplies_one_element_by_1024_is_kept_out_before_any_commit(shell):
-    arguments = "plain", "--balance", "--steps=40"
+    arguments = "plain", "--steps=40"
     fault = "--factor=1024 if machine == 2 and step >= 30 else 1"
-    run = Run(shell, *arguments, fault, machines=4)
+    run = Run(shell, *arguments, fault, machines=4, options=("--audit", 0.01))
     assert {machine for _, machine in run.blamed} == {2}
     assert run.results == unaudited(shell, *arguments)
 
 
-def test_the_default_repeats_one_slot_in_a_hundred_and_every_slot_in_turn(shell):
-    run = Run(shell, "sharded", "--steps=205")
-    assert run.passed == dict.fromkeys([50, 100, 150, 200], (1, 1, 1)) and not run.doubts
+def test_a_fraction_repeats_that_share_of_the_slots_and_every_slot_in_turn(shell):
+    run = Run(shell, "sharded", "--steps=205", options=("--audit", 0.01))
+    assert run.passed == dict.fromkeys([49, 99, 149, 199], (1, 1, 1)) and not run.doubts
     repeats = [(slot, machine) for _, slot, machine in run.calls.elements() if slot // 2 != machine]
     assert Counter(slot for slot, _ in repeats) == dict.fromkeys(range(6), 2)
     assert Counter(machine for _, machine in repeats) == dict.fromkeys(range(3), 4)
@@ -120,9 +127,15 @@ def test_the_default_repeats_one_slot_in_a_hundred_and_every_slot_in_turn(shell)
     assert run.verify().out.count("audited      1.0%, or 4 of 410 slots") == 3
 
 
-@pytest.mark.parametrize(("kind", "options"), [("plain", ()), ("sharded", ("--audit", 0))])
-def test_with_audits_off_no_call_is_repeated(shell, kind, options):
-    run = Run(shell, kind, "--steps=120", "--factor=1e6 if step == 20 else 1", options=options)
+def test_audits_can_be_turned_off(shell):
+    odd = "--factor=1e6 if step == 20 else 1", "--flags=step == 3"
+    run = Run(shell, "plain", "--balance", "--steps=120", *odd, options=("--audit", 0))
+    assert not (run.passed or run.doubts)
+
+
+@pytest.mark.parametrize("kind", ["plain", "sharded"])
+def test_by_default_no_call_is_repeated_where_ranks_keep_their_slots(shell, kind):
+    run = Run(shell, kind, "--steps=120", "--factor=1e6 if step == 20 else 1")
     assert set(Counter(call[:2] for call in run.calls.elements()).values()) == {1}
     assert run.verify("--json").json["audited"] == []
 
@@ -161,7 +174,8 @@ def test_a_scaler_that_keeps_overflowing_has_few_steps_checked(shell):
 
 def test_two_machines_that_differ_stop_the_job(shell):
     fault = "--factor=2 if machine == 1 and step == 5 else 1"
-    run = Run(shell, "plain", fault, options=ALL, machines=2, codes=[4])
+    run = Run(shell, "plain", fault, options=("--audit", 0.5), machines=2, codes=[4])
+    assert "`samestep fork RUN --at 0 --dir NEW`" in run.err
     assert "no third machine" in run.err and len(run.entries(Commit)) == 5 and not run.blamed
 
 
@@ -171,12 +185,10 @@ def test_a_program_whose_bits_depend_on_the_process_gets_no_machine_blamed(shell
     assert "did not single out" in run.err and not run.blamed
 
 
-@pytest.mark.parametrize("factor", ["1 + first_rank", "{first_rank: 1}[slot // 2]"])
-def test_the_default_stops_no_sharded_job_whose_ranks_have_data_of_their_own(shell, factor):
-    arguments = "sharded", "--steps=120", f"--factor={factor}"
-    run = Run(shell, *arguments)
-    assert not run.blamed and not any(map(any, run.passed.values())) and 50 in run.passed
-    assert run.results == Run(shell, *arguments, options=("--audit", 0), name="off").results
+def test_a_slot_that_only_its_own_rank_can_compute_is_not_counted_as_audited(shell):
+    run = Run(shell, "sharded", "--factor={first_rank: 1}[slot // 2]", options=ALL)
+    assert set(run.passed.values()) == {(0, 0, 0)} and not run.doubts
+    assert run.results == unaudited(shell, "sharded")
 
 
 @pytest.mark.parametrize("kind", ["plain", "sharded"])
@@ -193,7 +205,7 @@ def test_workers_that_die_in_an_audit_and_in_its_retry_change_nothing(shell, kin
     "arguments", [("staged",), ("plain", "--balance"), ("sharded", "--balance")]
 )
 def test_workers_that_have_no_slot_audit_too(shell, arguments):
-    run = Run(shell, *arguments, "--slots=4", options=(*ALL, "--workers", 2))
+    run = Run(shell, *arguments, "--slots=4", options=(*ALL, "--workers", 2, "--min-machines", 3))
     assert sum(run.passed[13]) == 4 and not run.doubts
     assert run.results == unaudited(shell, *arguments, "--slots=4")
 

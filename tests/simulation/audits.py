@@ -42,7 +42,7 @@ class AuditReferee(Referee):
             case Doubt():
                 events[f"doubt: {entry.cause.name}"] += 1
             case Finding():
-                has_erred = (entry.machine.id, entry.step) in job.errors
+                has_erred = (entry.machine.home, entry.step) in job.errors
                 require(has_erred, f"{entry.machine.address} was blamed for step {entry.step}")
         if isinstance(entry, Commit):
             self._has_unaudited |= not entry.audited or sum(entry.audited.passed) < entry.slots
@@ -69,7 +69,7 @@ class AuditedJob(jobs.Job):
     REFEREE = AuditReferee
 
     def __init__(self, world, *, workers, policy, **others):
-        self.errors, self.odds = set(), 0  # Each agent's id, with a step in which it has erred.
+        self.errors, self.odds = set(), 0  # Each machine's home, with a step in which it has erred.
         audit, more = world.random.choice([1, 1, 1, 0.3]), max(3 - policy.machines, 0)
         policy = replace(
             policy, machines=policy.machines + more, audit=audit, recover=Recover.LATEST
@@ -85,7 +85,7 @@ class AuditedJob(jobs.Job):
             return False
         if self.policy.audit < 1 or self.world.random.random() >= self.odds:
             return False
-        self.errors.add((worker.agent.machine.id, worker.step))
+        self.errors.add((worker.agent.machine.home, worker.step))
         self.odds = 0
         return True
 

@@ -287,7 +287,6 @@ class Audited(Record, frozen=True):
     norms: dict[str, float] = {}  # Of the step's sums, roughly, by dtype.
     held: tuple[int, ...] = ()  # How many slots each place had. Empty: as when last recorded.
     passed: tuple[int, ...] = ()  # How many of those another machine gave too. Empty: no audit.
-    is_waived: bool = False  # A slot's bits depend on its rank, so the default makes no more.
 
 
 class Commit(Record, frozen=True, tag=3):

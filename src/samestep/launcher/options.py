@@ -34,9 +34,9 @@ class AgentOptions:
     recover: Recover = _DEFAULT.recover
     self_test: bool = False
     no_self_test: bool = False
-    # Audits find a machine that computes wrongly. Without `balance` or `shard` they are off unless
-    # this is given, since each call is then made once. Give it if any rank can compute any slot.
-    # See journal/audit.md.
+    # Audits find a machine that computes wrongly. Without `balance` or a sharded pool they are off
+    # unless this is given, since a rank may have data of its own. Give it if any rank can compute
+    # any slot, and more than once. See journal/audit.md.
     audit: float | None = None
     trust: bool = False
     checkpoint_dir: Location | None = None

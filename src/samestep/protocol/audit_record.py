@@ -33,8 +33,7 @@ class AuditRecord:
         self.voids = 0  # How many attempts have been thrown away for their results.
         self.doubt: Doubt | None = None  # It is set until its step is committed.
         self.is_disputed = False  # Whether that awaits a third opinion.
-        self.is_waived = False  # See `Audited`.
-        self.held: tuple[int, ...] = ()  # Likewise.
+        self.held: tuple[int, ...] = ()  # See `Audited`.
         self.norms: dict[str, deque[float]] = {}  # The latest finite ones, by dtype.
         self._is_on = False
         self._has_new = False  # Whether a member may have no entry in `_unaudited`.
@@ -77,11 +76,8 @@ class AuditRecord:
                 self.doubt = self.doubt and replace(self.doubt, digest=None)
                 self.is_disputed = False
                 self.voids += 1
-            case Halt():
+            case Halt() | Start():
                 self._drop_doubt()
-            case Start():
-                self._drop_doubt()
-                self.is_waived = False
             case Fork():
                 self._drop_doubt()
                 self._machines, self._passes, self._unaudited = (), {}, {}
@@ -102,7 +98,7 @@ class AuditRecord:
         if (audited := commit.audited) is None:
             return
         self.turn += bool(audited.passed)
-        self.credit, self.is_waived = audited.credit, audited.is_waived
+        self.credit = audited.credit
         self.held = audited.held or self.held
         for dtype, norm in audited.norms.items():
             if isfinite(norm):

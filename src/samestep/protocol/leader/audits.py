@@ -17,7 +17,6 @@ from math import isfinite, sqrt
 
 from msgspec.structs import replace
 
-from samestep.core.carried import READ
 from samestep.core.entries import (
     Audited,
     Cause,
@@ -80,8 +79,6 @@ class Audits:
         # A proof that fails is settled by a trial.
         if not is_new or tally.dispute or not (tally.audits or record.doubt):
             return None
-        if self._is_unasked and READ in tally.findings.saved and not record.doubt:
-            return None
         slots = self._opinions(tally)
         if record.doubt and record.is_disputed:
             return self._decide(tally, record.doubt, slots)
@@ -109,15 +106,9 @@ class Audits:
         if audit.repeats:
             slots = self._opinions(tally).values()
             passed = Counter(map(verdicts.has_passed, slots))
-            differs = any(verdicts.first_difference(each) is not None for each in slots)
-            assert self._is_unasked or not differs
-            audited = replace(audited, passed=tuple(passed[x] for x in machines), is_waived=differs)
-        if audited.is_waived:
-            self._term.port.warn(
-                f"step {commit.step}: a slot's bits depend on the rank that computes it, so from "
-                "now on no slot is audited, and a machine that computes wrongly will be missed"
-            )
-        elif (doubt := record.doubt) and doubt.digest not in (None, commit.digest):
+            assert all(verdicts.first_difference(each) is None for each in slots)
+            audited = replace(audited, passed=tuple(passed[each] for each in machines))
+        if (doubt := record.doubt) and doubt.digest not in (None, commit.digest):
             self._term.port.warn(
                 f"step {commit.step} was computed again, since {doubt.cause}, and came out "
                 "otherwise. Two machines agree on each slot now, and only that is committed. Some "
@@ -126,28 +117,19 @@ class Audits:
         return replace(commit, audited=audited)
 
     @property
-    def _is_unasked(self) -> bool:
-        """Whether the user has not said that any rank may compute any slot."""
-        policy = self._term.roster.policy
-        return policy.audit is None and not (self._term.balances or policy.pool)
-
-    @property
     def _is_barred(self) -> bool:
         policy = self._term.roster.policy
         return policy.audit == 0 or policy.recover is Recover.ORIGIN or not self._view.machines[1:]
 
     @property
     def _fraction(self) -> float:
-        history, asked = self._term.history, self._term.roster.policy.audit
+        """By default, only if the user has said that any worker may compute any slot."""
+        term, policy = self._term, self._term.roster.policy
         if self._is_barred:
             return 0
-        if asked is not None:
-            return asked
-        if self._is_unasked:  # Two machines could not tell a rank's own data from a fault.
-            has_own_data = self._record.is_waived or READ in history.checks.saved
-            if has_own_data or len(self._view.machines) < 3:
-                return 0
-        return DEFAULT_FRACTION if self._term.balances or history.sharding else 0
+        if policy.audit is not None:
+            return policy.audit
+        return DEFAULT_FRACTION if term.balances or (policy.pool and term.history.sharding) else 0
 
     @property
     def _credit(self) -> float:
@@ -161,8 +143,9 @@ class Audits:
     def _round_cost(self) -> float:
         """In slots, what it takes from the job that all wait while each worker repeats one."""
         history, members = self._term.history, self._term.members
+        moves = self._term.balances  # A slow machine then has fewer slots, but repeats as many.
         slowness = (each for agent, each in history.pacing.slowness.items() if agent in members)
-        return min(history.slots, self._world_size) * max([1.0, *slowness])
+        return min(history.slots, self._world_size) * max([1.0, *slowness] if moves else [1.0])
 
     def _opinions(self, tally: Tally) -> dict[int, list[Said]]:
         voters = contributors(self._view, self._term.directive.following)
@@ -172,7 +155,7 @@ class Audits:
     def _oddness(self, tally: Tally) -> Cause | None:
         record = self._record
         if any(each.is_flagged for each in tally.audits.values()):
-            return None if self._is_barred or record.is_waived else Cause.FLAG
+            return None if self._is_barred else Cause.FLAG
         for dtype, norm in _norms(tally).items():
             recent = record.norms.get(dtype, ())
             is_spike = len(recent) >= _LEAST_NORMS and norm > SPIKE * max(recent) > 0
@@ -185,26 +168,32 @@ class Audits:
         before = verdicts.by_slot(doubt.opinions)
         verdict = verdicts.weigh(now, before)
         if verdict.blames_program:
-            if self._is_unasked and doubt.digest == _digest(tally):
-                return None  # Each rank has repeated its own bits.
             first = next(iter(before.values()))
             raise self._halt(first, " A third opinion did not single out a machine.")
         for machine, slot in verdict.outvoted.items():
             said = before.get(slot) or now[slot]
             other = next(each for each in said if each[0] != machine)
-            reason = self._halt([(machine, other[1]), other], "").exit_order.reason
+            reason = self._difference([(machine, other[1]), other])
             sound_at = self._record.sound_at_of(machine)
             return suspects.convict(self._term, machine, Wrong.SLOT, sound_at, reason)
         return None
 
     def _halt(self, said: list[Said], remark: str) -> MustHalt:
-        (first, opinion), (second, _), *_ = said
+        machines = (*self._view.machines, *(machine for machine, _ in said))
         return MustHalt(
             Exit.NOT_REPRODUCIBLE,
+            f"{self._difference(said, remark)} If it is hardware, earlier steps may be wrong too, so "
+            "go on from before those, on sound machines, with `samestep fork RUN --at "
+            f"{min(map(self._record.sound_at_of, machines))} --dir NEW`.",
+        )
+
+    def _difference(self, said: list[Said], remark: str = "") -> str:
+        (first, opinion), (second, _), *_ = said
+        return (
             f"step {self._term.directive.step}: in an audit, the machines at {first.address} and "
             f"{second.address} computed different bits for slot {opinion.slot}.{remark} Either "
             "hardware is faulty, or the step function is not deterministic, or depends on its rank "
-            "or on something that is missing from `state`. `--audit 0` turns audits off.",
+            "or on something that is missing from `state`. `--audit 0` turns audits off."
         )
 
 

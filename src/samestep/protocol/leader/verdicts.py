@@ -55,7 +55,9 @@ def has_passed(said: Sequence[Said]) -> Machine | None:
 def weigh(now: dict[int, list[Said]], before: dict[int, list[Said]]) -> Verdict:
     """`before` has the opinions that were disputed, and `now` those of the step's retry."""
     verdict = Verdict()
-    for slot, said in (*before.items(), *now.items()):
+    agents = {machine.home: machine for x in (*before.values(), *now.values()) for machine, _ in x}
+    for slot, heard in (*before.items(), *now.items()):
+        said = [(agents[machine.home], each) for machine, each in heard]  # It may have restarted.
         verdict.machines.update(machine for machine, _ in said)
         if (stage := first_difference(said)) is None:
             continue
