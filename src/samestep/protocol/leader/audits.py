@@ -182,8 +182,8 @@ class Audits:
         machines = (*self._view.machines, *(machine for machine, _ in said))
         return MustHalt(
             Exit.NOT_REPRODUCIBLE,
-            f"{self._difference(said, remark)} If it is hardware, earlier steps may be wrong too, so "
-            "go on from before those, on sound machines, with `samestep fork RUN --at "
+            f"{self._difference(said, remark)} If it is hardware, earlier steps may be wrong too, "
+            "so go on from before those, on sound machines, with `samestep fork RUN --at "
             f"{min(map(self._record.sound_at_of, machines))} --dir NEW`.",
         )
 
