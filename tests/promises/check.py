@@ -48,6 +48,7 @@ def check(files, *, skew_s=0.0, finished=True, calm=False, same_size=False):
         *check_not_lost(history, skew_s),
         *check_replayed_passes(history, skew_s),
         *check_runs(history, skew_s),
+        *check_blame(history),
         *check_kept(history, steps),
         *check_passes(history, *specs),
         *check_metrics(history, steps),
@@ -66,6 +67,11 @@ def check_complete(history, finished):
         yield "complete", f"only {history.length} of {limit} steps were yielded"
     if finished and not any(event.steps == limit for _, event in history.of(Ended)):
         yield "complete", f"no worker's loop ended at the limit of {limit} steps"
+
+
+def check_blame(history):
+    for home in sorted({home for _, event in history.of(Answered) for home in event.suspects}):
+        yield "blame", f"the sound machine {home} was named as a suspect"
 
 
 def check_against_reference(history, steps, spec):

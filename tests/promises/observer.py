@@ -24,7 +24,7 @@ def ask(record, target, prefix=()):
         raise RuntimeError(f"status exited {done.returncode}: {done.stderr}")
     status = json.loads(done.stdout)
     answer = status["state"], status["committed_steps"], status["digest"]
-    run = status["run"], status["run_is_open"]
+    run = status["run"], status["run_is_open"], tuple(x["home"] for x in status["suspects"])
     record(Answered(asked, *answer, len(status["following"]), str(status["teams"] or ""), *run))
     return status
 

@@ -26,7 +26,7 @@ from .workload import Spec
 WORKER = Path(__file__).with_name("pool_worker.py")
 KEEP_EVERY, NAME_EVERY = 31, 23
 IN_THE_PROGRAM = "same-record", "other-sums", "lost-piece", "second-update", "fewer-copies"
-IN_THE_PROGRAM += ("own-first",)
+IN_THE_PROGRAM += "own-first", "flipped-bit"
 PLANTS = *IN_THE_PROGRAM, "no-notice", "all-lost", "roll-back", "no-keepers"
 LARGE = 83  # The scale at which the weights take 65 MiB.
 

@@ -43,6 +43,7 @@ def verdicts(files, *, finished=True):
         *check.check_not_lost(with_a_majority(history), 0),
         *check.check_replayed_passes(history, 0),
         *check.check_passes(history, spec),
+        *check.check_blame(history),
         *check_spells(history, spec),
         *check_outside_the_state(history, steps),
     ]

@@ -94,7 +94,8 @@ class Pool:
             not status or status["state"] == "interrupted"
         ):  # A folder whose launch has yet to begin.
             return None
-        self._record(Answered(asked, status["state"], status["committed_steps"], status["digest"]))
+        answer = asked, status["state"], status["committed_steps"], status["digest"]
+        self._record(Answered(*answer, suspects=tuple(x["home"] for x in status["suspects"])))
         self.latest, self.highest = status, max(self.highest, status["committed_steps"])
         return status
 

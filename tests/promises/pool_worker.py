@@ -5,6 +5,7 @@ import os
 import random
 import sys
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -114,6 +115,9 @@ with samestep.join(
         record(records.Yielded(step.number, step.slots, *facts))
         for name, value in sums.items():
             model.update(name, weights[name], value, held[name])
+        if (args.plant, step.number, job.rank) == ("flipped-bit", PLANTED_AT, 1):
+            with suppress(FileExistsError), open(Path(args.records).with_name("flipped"), "x"):
+                weights["plain"].reshape(-1).view(np.uint8)[0] ^= 1
         if job.rank < spec.keepers:
             totals.append(total + job.rank)
             record(records.Carried(step.number, job.rank, fingerprint(totals)))

@@ -153,6 +153,7 @@ class Answered(Event):
     schedule: str = ""
     run: int = 1
     run_is_open: bool = True
+    suspects: tuple[str, ...] = ()
 
 
 class Listed(Event):

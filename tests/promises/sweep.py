@@ -15,7 +15,7 @@ FIXED = "", "--followers", "--replace", "--mix layers"
 # By fault, the rule that it must break.
 PLANTS = {"same-record": "once", "other-sums": "sums", "lost-piece": "pieces"}
 PLANTS |= {"second-update": "pieces", "no-notice": "smooth", "all-lost": "no replay"}
-PLANTS |= {"fewer-copies": "copies", "roll-back": "not lost"}
+PLANTS |= {"fewer-copies": "copies", "roll-back": "not lost", "flipped-bit": "blame"}
 PLANTS |= {"own-first --unseeded": "first", "no-keepers --keepers": "carried"}
 
 

@@ -88,6 +88,7 @@ def test_a_notice_costs_no_retry_and_a_falsified_record_is_noticed(tmp_path):
         ("carried", files | {"keeper": [records.Carried(1, 0, records.fingerprint([0]))]}),
         ("copies", changed(files, Updated, machine="one")),
         ("audit", with_audits(files)),
+        ("blame", changed(files, Answered, suspects=("one",))),
         ("smooth", twice(files)),
         ("smooth", with_proofs(files)),
         ("no replay", changed(files, Began, replayed=True)),

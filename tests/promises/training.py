@@ -150,6 +150,7 @@ class Job:
     def outcome(self):
         expect(self.exit_code() == 0, f"{self.folder.name} exited {self.process.returncode}")
         status, state = self.status(), samestep.load_state(self.folder / "run")
+        expect(not status["suspects"], f"it blamed {status['suspects']}")
         metrics = {
             f"step {step}'s {name}": row.get(name)
             for step, row in kept.table(self.folder / "run").items()
@@ -206,7 +207,8 @@ def run_with_faults(job, rng):
 
     def start():
         timeouts = "--deadline", 2, "--machine-timeout", 3
-        job.start(loop, *rng.choice(SHAPES), *timeouts, "--spares", job.plan["spares"])
+        audit = ["--audit", job.plan["audit"]] if job.plan.get("audit") else []
+        job.start(loop, *rng.choice(SHAPES), *timeouts, *audit, "--spares", job.plan["spares"])
 
     start()
     for step, fault in sorted(job.plan["faults"] + [(n, "resize") for n in job.plan["resizes"]]):
@@ -257,8 +259,8 @@ def compare(job, twin):
         expect(steps == list(range(steps[0], steps[-1] + 1)), f"{pid} ran the passes {steps}")
 
 
-def attempt(folder, seed, steps):
-    plan = draw(seed, steps)
+def attempt(folder, seed, steps, audit):
+    plan = draw(seed, steps) | {"audit": audit}
     try:
         struck = judge(folder / str(seed), plan)
     except Broken as error:
@@ -276,13 +278,15 @@ def main():
     parser.add_argument("--seeds", type=int, default=len(OPTIMIZERS))
     parser.add_argument("--steps", type=int, default=100, help="with a fault for every ten")
     parser.add_argument("--jobs", type=int, default=2, help="how many run at once")
+    parser.add_argument("--audit", help="the jobs' own option")
     args = parser.parse_args()
     folder = Path(tempfile.mkdtemp(prefix="training-"))
     print(f"logs are in {folder}", flush=True)
     with ThreadPoolExecutor(args.jobs) as pool:
         seeds = range(args.first, args.first + args.seeds)
         counts = sum(
-            pool.map(lambda s: attempt(folder, s, args.steps), seeds), collections.Counter()
+            pool.map(lambda s: attempt(folder, s, args.steps, args.audit), seeds),
+            collections.Counter(),
         )
     for what, count in sorted(counts.items()):
         print(f"{count:4} {what}")
