@@ -450,3 +450,14 @@ Only `test_an_added_machine_has_the_data_that_its_step_function_reads` failed. I
 | --- | --- | --- |
 | `test_a_machine_with_wrong_gradients_is_noticed`, an expected failure | Its job had no `balance`, so it makes no audit. And its fault went by `job.rank`, which an auditor takes on | Replaced by `tests/audits/test_audited_jobs.py`, whose faults go by the machine. It requires the machine's name, and the sound run's bits |
 | The outside check of pools | It took an audit's call for a wrong share, or for a retry | `audit_calls.py` sets those calls apart. What they read and get is still checked, and a new rule holds them to 2% |
+
+### A second look at the audit's changes
+
+| Change | Verdict |
+| --- | --- |
+| The expected failure for a flipped bit | Sound to delete: only a withdrawn commit could meet it. Its program still runs, in the test of the printed fork |
+| The expected failure for wrong gradients | **Narrower.** The new tests are stricter where audits are on. But the old program has neither `balance` nor `--audit`, and still exits 0 with a wrong model. That is a limit of the default, and not a mended bug |
+| The periods of a state's check | As strict: the same numbers. Only read |
+| Six slots on two machines, and the simulator's halt for a spare | Both tests are new with the audit, and follow its design. Only read |
+| "No proof is blamed" | The same bug. Only read |
+| An audit's calls in the check of pools | Slightly looser: a second call with one foreign slot is no longer a wrong share. The rule of 2% bounds that, and what the call reads is still checked. Only read |
