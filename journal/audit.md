@@ -59,3 +59,11 @@ Nothing knows of `GradScaler`. False alarms are rationed instead, which also ser
 | `--steps 2000 --mib 0.01 --products 0 --slots 3` | 144 to 248 | -6.1%, -16.0%, +8.6% |
 | `--steps 100 --mib 32 --products 0 --slots 4 --machines 4` | 14 to 17 | -1.8%, -8.0%, +9.8% |
 | `--steps 100 --shard` | 4.4 to 5.7 | -1.6%, -3.7%, +16.0% |
+
+Within one run the noise cancels. In single runs on a busy host, audited steps added 0.52%, 0.19% and -0.02% to the time of the first, the sharded and the tiny job. The norm is measured at every step, so that does not show it. With it
+turned on and off every five steps in a copy of the source, it added 2.0% and 0.1% to the tiny job's median step, in two runs there.
+
+## Steps until detection
+
+Four machines had 32 slots under `balance`, at the default. From step 30, one of them changed the last bit of one element in a random quarter of its calls. In four runs on a busy host it was named 4, 8, 31 and 38 steps after the first
+step whose sum it had changed.
