@@ -11,23 +11,21 @@ computed twice. `docs/audit.md` says what users get. The options below were weig
 | Every worker repeats a slot in the same step | Chosen: once in 100 steps at any size, for the same time |
 | The leader lists the pairs | It does not know the layout under `balance`, and the directive would grow with the job. It sends a turn, and each member derives the pairs from the layout |
 | Idle workers audit at every step, for free | Not free on a shared host, nor for the holder, which hashes. They are used first, and charged alike |
-| 2% as the default | A repeated slot has no read-ahead, and begins after the reduction if the step function waits for that. 1% leaves a factor of two |
+| 2% as the default | A repeated slot has no read-ahead. 1% leaves a factor of two |
 
-A repeat is the proofs' `StandIn`, with any slot. It runs after the worker's own call, since it may wait for results that need that call. It hashes each contribution where it lies, and adds
+A repeat is the proofs' `StandIn`, with any slot. It runs before the worker's own call, and ends at its first wait for a result. It hashes each contribution where it lies, and adds
 nothing up, so it asks for no room. A proof's `Work` has a digest for each key, which for a whole step of 288 slots and thousands of pieces is too much. An `Opinion` has one for each *stage*, which ends
-at a wait for a result. Stages are named by their keys, so two runs that wait at different places are compared only where they have given the same. That one rule covers a group that the auditor is not in,
-and a holder with several slots.
+at a wait for a result. Stages are named by their keys, so two runs that wait at different places are compared only where they have given the same. A slot passes only if half of its bytes were compared.
 
 Memory, with `large_job.py --millions 50 --dtype bfloat16 --slots 16 --steps 4 --copies 2 --simulate 0.2 --balance` on four machines, sampled as `large.py` does: the fullest
-machine took 1,168 and 1,140 MiB in two runs with `--audit 0`, and 1,150 in one with `--audit 1`. That program has no activations.
+machine took 1,168 and 1,140 MiB in two runs with `--audit 0`, and 1,150 in one with `--audit 1`. That program has no activations. These and the figures below are from when a repeat ran last.
 
 ## The third opinion
 
 The retry has **every** slot on three machines, and not only the disputed one. That is the control. If ranks have data of their own, two auditors that both lack it agree, and would outvote
 a sound holder. With all slots, every holder is outvoted, and so none is blamed. It also means that a machine which is wrong one time in four cannot slip another slot into the retry.
 
-The first attempt's opinions are kept, or an error that came once would have no author. But a slot's later stages depend on results that the culprit had spoilt, so a sound machine's first
-opinion may differ from its second. Hence the rule in `verdicts.py`: only an opponent of the same attempt can outvote. Two faulty machines at once may end in exit 4, which is the safe side.
+The first attempt's opinions are kept, or an error that came once would have no author. Only an opponent of the same attempt can outvote. Two faulty machines at once may end in exit 4, which is the safe side.
 
 The doubt is an entry of the ledger. In the leader's memory it would be lost at an election. And `Directive.void` is only in one roll call's directive, which a slow member may never hear. So a count rises
 with each view of a doubted step, and members forget their results when they see it rise.
@@ -43,6 +41,8 @@ Nothing knows of `GradScaler`. False alarms are rationed instead, which also ser
 
 ## Wrong guesses
 
+- A repeat first ran after the worker's own call, and read its results, so that later contributions were audited too. An independent test showed the price. It overwrote a buffer that the real call had returned, which got a sound
+  machine convicted. And an average that the step function kept of its results moved twice on every rank alike, which changed the model in silence. A counter of calls still can.
 - I let an audited step take twice the usual time before a late machine is covered, and counted such steps among the usual ones. The simulator's program diverges, so six of its first 25 steps were checked whole, and a paused
   machine was no longer covered at all. Lateness now goes by unaudited steps.
 - The issue takes any worker of a sharded job to be able to compute any slot. Without `balance` or `--pool` nobody has said so. I first audited such jobs anyway, unless the step function read

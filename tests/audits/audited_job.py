@@ -99,22 +99,27 @@ def sharded():
 
 
 def staged():
-    """Each contribution depends on the result before it, and the second is a group's."""
+    """Later contributions depend on results. It also reuses a buffer, and keeps its totals."""
 
     def body(step):
         for part in step.parts:
-            part.contribute("grad", gradient(part, weights))
-        total = step.result("grad")
+            buffer[:] = gradient(part, weights)
+            part.contribute("grad", buffer)
+        head = step.result("grad")[:8]
+        totals.append(float(head[0]))
         for part in (each for each in step.parts if each.slot in pair):
-            part.contribute("mix", total * part.slot, group=pair)
+            part.contribute("mix", head * part.slot, group=pair)
         for part in step.parts:
-            part.contribute("back", step.result("mix", group=pair) if part.slot in pair else total)
-        return step.result("back")
+            part.contribute("back", step.result("mix", group=pair) if part.slot in pair else head)
+        buffer[:] = step.result("grad") + step.result("back")[7]
+        return buffer
 
     weights, pair = np.ones(args.length, "f4"), samestep.Group("pair", [0, 1])
+    buffer, totals = np.zeros_like(weights), []
     with join({"w": weights}) as job:
-        for _, back in job.steps(body):
-            weights -= np.float32(1e-3) * back
+        for _, total in job.steps(body):
+            weights -= np.float32(1e-3) * total
+    print("TOTALS", len(totals))
     return weights
 
 

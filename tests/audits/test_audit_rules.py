@@ -52,7 +52,7 @@ def said(*slots):
     """For each slot, words such as "0ab": a machine, and its bits at each stage."""
     machines = view_of([1] * 9).machines
     return by_slot(
-        (machines[int(word[0])], Opinion(slot, not at, dict(enumerate(map(ord, word[1:])))))
+        (machines[int(word[0])], Opinion(slot, not at, dict(enumerate(map(ord, word[1:]), 1))))
         for slot, words in enumerate(slots)
         for at, word in enumerate(words.split())
     )
@@ -84,7 +84,7 @@ def test_an_agent_that_has_restarted_does_not_second_its_own_error():
     assert not verdict.blames_program and [each.id for each in verdict.outvoted] == [9]
 
 
-@pytest.mark.parametrize("words", ["0a", "0a 0a", "0a 1b", "0a 1"])
+@pytest.mark.parametrize("words", ["0a", "0a 0a", "0a 1b", "0a 1", "0abc 1a"])
 def test_a_slot_passes_only_by_the_word_of_another_machine(words):
     assert has_passed(said("0ab 1a")[0]).id == 0 and has_passed(said(words)[0]) is None
 

@@ -25,6 +25,7 @@ class Run:
         shell.until(lambda: job.process.poll() is not None)
         assert job.process.returncode in codes, job.err
         self.err, self.results = job.err, set(re.findall(r"RESULT (\w{64})", job.out))
+        self.out = job.out
         self._shell, self._entries = shell, list(LedgerReader.read(self.folder / "job").entries)
 
     def entries(self, kind):
@@ -86,6 +87,12 @@ def test_a_machine_that_is_wrong_again_is_kept_out(shell, arguments):
         ("1", True),
     ]
     assert run.results == unaudited(shell, *arguments, "--steps=300")
+
+
+def test_an_audit_spoils_no_returned_buffer_and_repeats_nothing_after_a_result(shell):
+    run = Run(shell, "staged", options=ALL)
+    assert re.findall(r"TOTALS (\d+)", run.out) == ["14"] * 3
+    assert not run.blamed and run.results == unaudited(shell, "staged")
 
 
 def test_a_wrong_auditor_is_blamed_and_not_the_holder(shell):

@@ -457,7 +457,7 @@ class Opinion(Record, frozen=True):
     slot: int
     is_own: bool  # Whether it went into the step's sums.
     # A stage ends wherever the step function waits for a result, and at its end. It is named by the
-    # keys that the slot has given so far, and has a digest of their bits. Later names are larger.
+    # bytes that the slot has given so far, and in its low bits by their keys. It has their digest.
     stages: dict[int, int]
 
 

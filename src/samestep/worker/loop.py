@@ -350,12 +350,8 @@ class Loop:
         is_early_warning = step.number.bit_count() == 1
         layout = self._state.layout() if thorough or saves or is_early_warning else {}
         if go.assignment.action is Action.RUN:
-            repeated = go.assignment.duty.repeated if go.assignment.duty else ()
-            # A repeat may wait for results, so it goes first only if they need nothing from here.
-            is_idle = bool(repeated) and not (run.held.slots or run.has_slot(0))
-            self._repeat(body, run, repeated if is_idle else ())
+            self._repeat(body, run, go.assignment.duty.repeated if go.assignment.duty else ())
             value = self._run_body(body, step, run)
-            self._repeat(body, run, () if is_idle else repeated)
             work = run.work if 0 in run.held.slots else None
             if go.assignment.proof is not None and work is None:
                 work = self._stand_in(body, run, go.assignment.proof)
@@ -400,8 +396,6 @@ class Loop:
         """Computes other machines' slots for an audit. That time is left out of this one's pace."""
         session, task = self._session, real.assignment
         for slot in slots:
-            real.end_packs()
-            session.flush()
             began, waited_s, rank = time.perf_counter(), session.waited_s, self.rank
             if task.shared is None:
                 ranks = range(task.world_size)

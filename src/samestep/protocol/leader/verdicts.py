@@ -1,9 +1,7 @@
 """Weighs the machines' opinions on a step's slots.
 
-Two opinions are compared at the stages that both have. What a slot gives after it has read a result
-depends on that result, so opinions of two attempts may differ though both machines are sound. A
-machine is therefore *outvoted* only by one that differed from it in the same attempt, and whose
-bits another machine has given too.
+Two opinions are compared at the stages that both have. A machine is *outvoted* only by one that
+differed from it in the same attempt, and whose bits another machine has given too.
 """
 
 from collections import defaultdict
@@ -44,10 +42,11 @@ def first_difference(said: Sequence[Said]) -> int | None:
 
 
 def has_passed(said: Sequence[Said]) -> Machine | None:
-    """The slot's holder, if another machine has given the same."""
+    """The slot's holder, if another machine has given the same for at least half of its bytes."""
     for holder, own in said:
         others = {stage for machine, each in said if machine != holder for stage in each.stages}
-        if own.is_own and others & own.stages.keys() and first_difference(said) is None:
+        shared = max(others & own.stages.keys(), default=0)
+        if own.is_own and 2 * shared >= max(own.stages) and first_difference(said) is None:
             return holder
     return None
 

@@ -11,7 +11,7 @@ from samestep.core.reduce.spec import Name
 from samestep.core.reduce.tree import Spans
 
 _MOST_STAGES = 8
-_NAME_BITS = 40
+_NAME_BITS = 24  # The rest of 64 count up to a TiB.
 
 
 class _Given:
@@ -19,12 +19,12 @@ class _Given:
 
     def __init__(self) -> None:
         self.stages: dict[int, int] = {}
-        self.count = self.names = self.values = 0
+        self.size = self.names = self.values = 0
 
     def end_stage(self) -> None:
         if len(self.stages) == _MOST_STAGES:
             self.stages.popitem()
-        self.stages[self.count << _NAME_BITS | self.names % 2**_NAME_BITS] = self.values % 2**64
+        self.stages[self.size << _NAME_BITS | self.names % 2**_NAME_BITS] = self.values % 2**64
 
 
 class Opinions:
@@ -46,15 +46,15 @@ class Opinions:
                 values[np.isnan(values)] = np.nan
             checksum = arithmetic.checksum(values.view(np.uint8))
         given = self._slots[slot]
-        given.count += 1
+        given.size += values.nbytes
         given.names += digest_of(name)
         given.values += digest_of((name, checksum))
 
     def end_stage(self) -> None:
         for given in self._slots.values():
-            if given.count:
+            if given.size:
                 given.end_stage()
 
     def finish(self, *, is_own: bool) -> list[Opinion]:
         self.end_stage()
-        return [Opinion(slot, is_own, x.stages) for slot, x in self._slots.items() if x.count]
+        return [Opinion(slot, is_own, x.stages) for slot, x in self._slots.items() if x.size]

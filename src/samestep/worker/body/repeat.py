@@ -9,12 +9,16 @@ from samestep.state.tensors import as_array, view_of
 from samestep.transport.memory import Bytes
 from samestep.worker.body.opinions import Opinions
 from samestep.worker.body.run import BodyRun
-from samestep.worker.body.stand_in import StandIn
+from samestep.worker.body.stand_in import OutOfReach, StandIn
 from samestep.worker.session import Session
 
 
 class Repeat(StandIn):
-    """It hashes each contribution where it lies, and so takes none of the machine's room."""
+    """It hashes each contribution where it lies, and so takes none of the machine's room.
+
+    It comes before the worker's own run, and ends at its first wait for a result. To the program
+    that is an attempt which was given up, so it spoils nothing that the real run returns.
+    """
 
     def __init__(self, session: Session, real: BodyRun, rank: int, slot: int) -> None:
         super().__init__(session, real, rank, slot)
@@ -31,7 +35,6 @@ class Repeat(StandIn):
     ) -> None:
         with self._lock:
             self.check_open()
-            self._note_group(name, members)
             self.opinions.add(slot, name, array := as_array(view_of(value)))
             self._buffers.pop((array.ctypes.data, array.nbytes), None)
 
@@ -44,6 +47,4 @@ class Repeat(StandIn):
                 self.opinions.add(slot, spec.name, values)
 
     def wait_for(self, name: Name) -> None:
-        with self._lock:
-            self.opinions.end_stage()
-        super().wait_for(name)
+        raise OutOfReach

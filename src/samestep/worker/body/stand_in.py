@@ -21,7 +21,7 @@ from samestep.worker.session import Session
 
 
 class OutOfReach(BaseException):
-    """Ends the run when the body asks for the result of a group that this worker is not in."""
+    """Ends the run when the body asks for a result that it cannot have."""
 
 
 class StandIn(BodyRun):
@@ -51,7 +51,9 @@ class StandIn(BodyRun):
         members: tuple[tuple[int, int], ...],
         leaves: range,
     ) -> None:
-        self._note_group(name, members)
+        near = self._real.assignment.shared or self._real.held.spans
+        if any(max(a[0], b[0]) < min(a[1], b[1]) for a in near for b in members):
+            self._reachable.add(name[0])
         super().contribute(slot, name, value, op, members, leaves)
 
     def end_packs(self) -> None:
@@ -72,11 +74,6 @@ class StandIn(BodyRun):
 
     def result(self, name: Name, *, lent: bool = False) -> Any:
         return self._real.result(name, lent=lent)
-
-    def _note_group(self, name: Name, members: tuple[tuple[int, int], ...]) -> None:
-        near = self._real.assignment.shared or self._real.held.spans
-        if any(max(a[0], b[0]) < min(a[1], b[1]) for a in near for b in members):
-            self._reachable.add(name[0])
 
     def _sender(self, spec: Spec, listing: bytes) -> Callable[[Span, Bytes], None]:
         return partial(self.sent.add_sent, spec, listing)
