@@ -35,7 +35,7 @@ the other holder's update then fails to match them. The second guess was to blam
 `Tie` records both digests, and the replay's own digest of that piece decides. Votes therefore have a digest for each piece, and no longer for each copyset, which changes with the machines. It costs a second replay.
 
 The simulator's `holders` then failed 16 of 300 seeds. In five, the two could not be left out, the owner repeated its error, and the sound holder was named. In six, the suspect published wrong weights in its own review, and
-a sound step was called wrong. So in a review every holder tries each update before the vote. The rest were the referee's own fault, or were not traced.
+a sound step was called wrong. So in the review of a piece, every holder tries each update before the vote. In that of a state this did harm: wrong weights spoil the sum, and then both claims. The rest were the referee's own fault, or were not traced.
 
 ## The program or the machine
 

@@ -6,7 +6,19 @@ The job commits nothing until it has passed, however often it is resumed.
 
 from collections import Counter
 
-from samestep.core.entries import Commit, Entry, Finding, Finish, Fork, Halt, Run, Tie, Trial, View
+from samestep.core.entries import (
+    Commit,
+    Entry,
+    Finding,
+    Finish,
+    Fork,
+    Halt,
+    Run,
+    Tie,
+    Trial,
+    View,
+    Wrong,
+)
 
 
 class SuspectRecord:
@@ -35,6 +47,10 @@ class SuspectRecord:
     def compares_states(self) -> bool:
         """Whether a machine whose state went wrong is on probation, at each step of the review."""
         return any(not each.what.is_work for each in self.in_review)
+
+    @property
+    def doubts_holder(self) -> bool:
+        return self.tie is not None or any(each.what is Wrong.PIECE for each in self.in_review)
 
     def predates_review(self, view: int) -> bool:
         """Whether that view's workers could take the job past the review without making it."""

@@ -37,6 +37,7 @@ class StateDigests(NamedTuple):
     nans: tuple[str, ...]
     cost: int  # Of digesting it, in bytes of an array.
     size: int  # A snapshot should need no more bytes.
+    plain: int  # A digest of all but the arrays. One with no dimension counts as a plain value.
 
 
 def period(cost: int, step_s: float = 0.0) -> int:
@@ -49,6 +50,7 @@ def survey(values: dict[Any, Any]) -> StateDigests:
     """Digests the state, and also finds its NaNs, its size and what that costs."""
     found = {_KEYS: _digest(ascii(sorted(map(str, values))).encode())}
     arrays: set[str] = set()
+    shaped: set[str] = set()
     nans: list[str] = []
     characters = nbytes = 0
     for key, value in values.items():
@@ -61,6 +63,7 @@ def survey(values: dict[Any, Any]) -> StateDigests:
         found |= named | {name: _digest(rest.encode())}
         large = {label for label, array in flattener.arrays.items() if array.size > 1}
         arrays |= large - flattener.opaque
+        shaped |= {x for x, array in flattener.arrays.items() if array.ndim} - flattener.opaque
         with_nans = [label for label, (_, has_nan) in scans.items() if has_nan]
         with_nans += [label for label, x in flattener.odd_floats.items() if _has_nan(x)]
         nans += ([name] * flattener.has_plain_nan + with_nans)[:_MAX_NANS_PER_KEY]
@@ -68,7 +71,8 @@ def survey(values: dict[Any, Any]) -> StateDigests:
         nbytes += sum(array.nbytes for array in flattener.arrays.values())
     cost = nbytes + characters * _BYTES_A_CHARACTER
     size = nbytes + characters * _HEADER_BYTES_A_CHARACTER + 4096
-    return StateDigests(found, arrays, tuple(nans), cost, size)
+    plain = sum(digest for name, digest in found.items() if name not in shaped) % 2**64
+    return StateDigests(found, arrays, tuple(nans), cost, size, plain)
 
 
 def _has_nan(array: NDArray[Any]) -> bool:

@@ -236,7 +236,7 @@ class SelfCheck:
         return replace(
             found,
             state=now.digests,
-            plain=sum(x for name, x in now.digests.items() if name not in now.arrays) % 2**64,
+            plain=now.plain,
             nans=now.nans,
             unsaved=self._carried.unsaved if self._carried else (),
             saved_modes=self._state.modes.after_pass if layers else (),

@@ -519,7 +519,7 @@ class Running:
             hashes=self._hashes,
             past=history.past,
             step_s=history.step_s,
-            all_try=history.suspects.compares_states or history.suspects.tie is not None,
+            all_try=history.suspects.doubts_holder,
             written=history.written,
             reading=history.reading,
             held_back=cover.held_back,
