@@ -42,7 +42,7 @@ Nothing knows of `GradScaler`. False alarms are rationed instead, which also ser
 ## Wrong guesses
 
 - A repeat first ran after the worker's own call, and read its results, so that later contributions were audited too. An independent test showed the price. It overwrote a buffer that the real call had returned, which got a sound
-  machine convicted. And an average that the step function kept of its results moved twice on every rank alike, which changed the model in silence. A counter of calls still can.
+  machine convicted. And an average that the step function kept of its results moved twice on every rank alike, which changed the model in silence. A counter of calls did so too, so a worker now repeats nothing if the loop uses data that the step function changes.
 - I let an audited step take twice the usual time before a late machine is covered, and counted such steps among the usual ones. The simulator's program diverges, so six of its first 25 steps were checked whole, and a paused
   machine was no longer covered at all. Lateness now goes by unaudited steps.
 - The issue takes any worker of a sharded job to be able to compute any slot. Without `balance` or `--pool` nobody has said so. I first audited such jobs anyway, unless the step function read

@@ -123,6 +123,20 @@ def staged():
     return weights
 
 
+def counting():
+    def body(step):
+        made[0] += 1
+        for part in step.parts:
+            part.contribute("grad", gradient(part, weights))
+        return step.result("grad")
+
+    weights, made = np.ones(args.length, "f4"), [0]
+    with join({"w": weights}) as job:
+        for _, total in job.steps(body):
+            weights -= np.float32(1e-3 / made[0]) * total
+    return weights
+
+
 def in_jax():
     import jax
 
@@ -198,4 +212,5 @@ def in_trainer():
 
 machine = own_machine(os.getpid())
 kinds = {"plain": plain, "sharded": sharded, "staged": staged, "jax": in_jax, "trainer": in_trainer}
+kinds["counting"] = counting
 print("RESULT", hashlib.sha256(kinds.get(args.kind, in_torch)().tobytes()).hexdigest())

@@ -95,6 +95,13 @@ def test_an_audit_spoils_no_returned_buffer_and_repeats_nothing_after_a_result(s
     assert not run.blamed and run.results == unaudited(shell, "staged")
 
 
+def test_a_step_function_whose_counter_the_loop_reads_is_not_repeated(shell):
+    arguments = "counting", "--factor=1e6 if step == 10 else 1"
+    run = Run(shell, *arguments, options=("--audit", 0.2))
+    assert run.results == unaudited(shell, *arguments)
+    assert "no slot is audited, since the step function changes `made`" in run.err
+
+
 def test_a_wrong_auditor_is_blamed_and_not_the_holder(shell):
     fault = "--factor=2 if machine == 0 and step == 5 and slot > 1 and once() else 1"
     assert Run(shell, "staged", fault, options=ALL).blamed == [(5, 0)]

@@ -350,7 +350,9 @@ class Loop:
         is_early_warning = step.number.bit_count() == 1
         layout = self._state.layout() if thorough or saves or is_early_warning else {}
         if go.assignment.action is Action.RUN:
-            self._repeat(body, run, go.assignment.duty.repeated if go.assignment.duty else ())
+            run.handed_over = self_check.handed_over
+            if go.assignment.duty and not run.handed_over:
+                self._repeat(body, run, go.assignment.duty.repeated)
             value = self._run_body(body, step, run)
             work = run.work if 0 in run.held.slots else None
             if go.assignment.proof is not None and work is None:

@@ -116,6 +116,10 @@ class SelfCheck:
         carried = self._carried
         return carried is not None and (carried.is_read() or not self._told >= carried.kept.keys())
 
+    @property
+    def handed_over(self) -> tuple[str, ...]:
+        return self._carried.handed_over if self._carried else ()
+
     def links(self) -> str:
         assert self._carried is not None
         return self._carried.links()

@@ -32,3 +32,5 @@ class Report(Record, frozen=True):
     opinions: tuple[Opinion, ...] = ()
     is_flagged: bool = False  # The program has called `recheck`.
     squares: dict[str, float] = field(default_factory=dict)  # By dtype, of its share of the sums.
+    # What the step function changes and the loop uses. A repeat could then change the model.
+    handed_over: tuple[str, ...] = ()

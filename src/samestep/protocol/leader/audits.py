@@ -17,6 +17,7 @@ from math import isfinite, sqrt
 
 from msgspec.structs import replace
 
+from samestep.core.carried import listed
 from samestep.core.entries import (
     Audited,
     Cause,
@@ -50,7 +51,7 @@ _NO_REPEATS = Audit()
 class Audits:
     def __init__(self, term: Term, view: View) -> None:
         self._term, self._view, self._record = term, view, term.history.audits
-        self._world_size = view.world_size
+        self._world_size, self._has_warned = view.world_size, False
         if (
             term.roster.policy.audit
             and not view.machines[1:]
@@ -108,6 +109,12 @@ class Audits:
             passed = Counter(map(verdicts.has_passed, slots))
             assert all(verdicts.first_difference(each) is None for each in slots)
             audited = replace(audited, passed=tuple(passed[each] for each in machines))
+        if audit.repeats and not self._has_warned and (names := _handed_over(tally)):
+            self._has_warned = True
+            self._term.port.warn(
+                f"no slot is audited, since the step function changes {listed(names)}, which the "
+                "loop uses. Return what the loop needs instead"
+            )
         if (doubt := record.doubt) and doubt.digest not in (None, commit.digest):
             self._term.port.warn(
                 f"step {commit.step} was computed again, since {doubt.cause}, and came out "
@@ -156,6 +163,8 @@ class Audits:
         record = self._record
         if any(each.is_flagged for each in tally.audits.values()):
             return None if self._is_barred else Cause.FLAG
+        if _handed_over(tally):
+            return None
         for dtype, norm in _norms(tally).items():
             recent = record.norms.get(dtype, ())
             is_spike = len(recent) >= _LEAST_NORMS and norm > SPIKE * max(recent) > 0
@@ -212,6 +221,10 @@ def extra_s(term: Term) -> float:
     if not (audit and audit.repeats and commits):
         return 0.0
     return audit.auditors * (commits[-1].timing.read_us + commits[-1].timing.compute_us) / 1e6
+
+
+def _handed_over(tally: Tally) -> tuple[str, ...]:
+    return max((each.handed_over for each in tally.audits.values()), default=())
 
 
 def _digest(tally: Tally) -> int:

@@ -181,7 +181,8 @@ class Attempt:
         if (reports := [done.report for done in dones if done.report]) or self.gauge.squares:
             opinions = tuple(opinion for each in reports for opinion in each.opinions)
             is_flagged = any(each.is_flagged for each in reports)
-            own.audits[self.layout.place] = Report(opinions, is_flagged, self.gauge.squares)
+            names = max((each.handed_over for each in reports), default=())
+            own.audits[self.layout.place] = Report(opinions, is_flagged, self.gauge.squares, names)
         own.delivered = self._local_workers.delivered
         own.lagging = any(x.absent and x.step is not None for x in self._local_workers.all)
         busy_us = max((each.read_us + each.compute_us for each in dones), default=0)

@@ -70,6 +70,7 @@ class Carried:
         self.names: tuple[str, ...] = ()  # What a checkpoint would hold,
         self.unsaved: tuple[str, ...] = ()  # and what it would lack.
         self.kept: dict[str, int | None] = {}  # What this rank keeps. See `Keepers.holders`.
+        self.handed_over: tuple[str, ...] = ()  # What the step function changes and the loop uses.
         self.judged: set[str] = set()  # The last words of all that the last search has named.
         self.lost: dict[str, int] = {}  # What the restore lacked, each up to a step.
         self._values, self._census, self._modules = values, Census(), frozenset(sys.modules)
@@ -182,6 +183,9 @@ class Carried:
         marks = {READ} if read else set()
         self.kept = self._kept(search, sampler, unsaved, read)
         self.names = tuple(sorted(_names(search.changes) - unsaved | marks)[:MOST_NAMED])
+        of_body = {x.name for x in search.changes if x.is_bodys} & self.kept.keys()
+        used = (name for name in of_body if name.rpartition(".")[2] not in self._only_printed)
+        self.handed_over = tuple(sorted(used))
         self.judged = {x.rpartition(".")[2] for x in (*self.kept, *unsaved, *search.left)}
         return search, set(roots)
 

@@ -92,6 +92,7 @@ class BodyRun:
         self.opinions = Opinions(go.assignment.duty.hashed if go.assignment.duty else ())
         self.repeated: list[Opinion] = []  # On other machines' slots.
         self.is_flagged = False  # See `Report`.
+        self.handed_over: tuple[str, ...] = ()  # Likewise.
         self._session, self._number = session, go.run
         self._lock = threading.RLock()
         self._threads, self._news = threads.Threads(), threading.Condition(self._lock)
@@ -310,7 +311,8 @@ class BodyRun:
             self._buffers.clear()
             read_us, compute_us = round(self.read_s * 1e6), round((busy_s - self.read_s) * 1e6)
             opinions = (*self.opinions.finish(is_own=True), *self.repeated)
-            report = Report(opinions, self.is_flagged) if opinions or self.is_flagged else None
+            has_news = opinions or self.is_flagged or self.handed_over
+            report = Report(opinions, self.is_flagged, {}, self.handed_over) if has_news else None
             self._session.queue(Done(self._number, findings, read_us, compute_us, report))
             while not isinstance(self._receive(), Committed):
                 pass
