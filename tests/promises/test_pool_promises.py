@@ -53,6 +53,7 @@ def with_audits(files):
             elif type(event) is records.Returning:
                 held = [(event.held[-1] + 1) % began.slots]
                 yield from (Entered(event.step, False), replace(began, held=held))
+                yield records.CutShort(event.step)
 
     return {who: list(with_audit(events)) for who, events in files.items()}
 
