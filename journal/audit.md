@@ -42,7 +42,7 @@ Nothing knows of `GradScaler`. False alarms are rationed instead, which also ser
 ## Wrong guesses
 
 - A repeat first ran after the worker's own call, and read its results, so that later contributions were audited too. An independent test showed the price. It overwrote a buffer that the real call had returned, which got a sound
-  machine convicted. And an average that the step function kept of its results moved twice on every rank alike, which changed the model in silence. A counter of calls did so too, so a worker now repeats nothing if the loop uses data that the step function changes.
+  machine convicted. And an average that the step function kept of its results moved twice on every rank alike, which changed the model in silence. A counter of calls did so too, so a worker now repeats nothing if the loop uses data that the step function changes. That sees only the first step, so `job.steps` also has no default audit.
 - I let an audited step take twice the usual time before a late machine is covered, and counted such steps among the usual ones. The simulator's program diverges, so six of its first 25 steps were checked whole, and a paused
   machine was no longer covered at all. Lateness now goes by unaudited steps.
 - The issue takes any worker of a sharded job to be able to compute any slot. Without `balance` or `--pool` nobody has said so. I first audited such jobs anyway, unless the step function read
@@ -62,6 +62,9 @@ Nothing knows of `GradScaler`. False alarms are rationed instead, which also ser
 
 Within one run the noise cancels. In single runs on a busy host, audited steps added 0.52%, 0.19% and -0.02% to the time of the first, the sharded and the tiny job. The norm is measured at every step, so that does not show it. With it
 turned on and off every five steps in a copy of the source, it added 2.0% and 0.1% to the tiny job's median step, in two runs there.
+
+On an idle 32-core host, at 37d23d3e, three pairs in turn gave these steps a second, without and with the default: 24.55 and 24.18, 24.39 and 23.69, 25.21 and 24.71. That is 1.5% to 2.9%, of which repeats took 0.75%.
+With `--shard --steps 300` they gave 5.30 and 5.45, 5.16 and 5.30, 4.92 and 5.24.
 
 ## Steps until detection
 

@@ -107,8 +107,9 @@ def test_a_wrong_auditor_is_blamed_and_not_the_holder(shell):
     assert Run(shell, "staged", fault, options=ALL).blamed == [(5, 0)]
 
 
-@pytest.mark.parametrize("arguments", [("plain", "--balance"), ("sharded", "--balance")])
+@pytest.mark.parametrize("arguments", [("plain", "--balance"), ("jax", "--balance")])
 def test_the_default_names_a_machine_that_is_always_a_little_wrong(shell, arguments):
+    pytest.importorskip(LIBRARIES.get(arguments[0], "numpy"))
     fault = "--factor=1.001 if machine == 2 and step >= 30 else 1"
     options = "--min-machines", 3  # So that none is covered, however late it is.
     run = Run(shell, *arguments, "--steps=2000", fault, options=options, codes=[4])
@@ -139,6 +140,17 @@ def test_a_fraction_repeats_that_share_of_the_slots_and_every_slot_in_turn(shell
         (4, 410)
     ] * 3
     assert run.verify().out.count("audited      1.0%, or 4 of 410 slots") == 3
+
+
+def test_a_function_of_whole_steps_has_no_default_audit(shell):
+    run = Run(shell, "staged", "--balance", "--steps=60", "--factor=1e6 if step == 20 else 1")
+    assert not any(each.audited for each in run.entries(Commit)) and not run.doubts
+
+
+def test_a_torch_job_that_balances_has_the_default_audit(shell):
+    pytest.importorskip("torch")
+    run = Run(shell, "torch-sharded", "--balance", "--steps=4")
+    assert all(each.audited for each in run.entries(Commit))
 
 
 def test_audits_can_be_turned_off(shell):

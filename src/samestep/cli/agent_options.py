@@ -67,7 +67,7 @@ _ANNOTATIONS: dict[str, object] = {
         Option(
             metavar="FRACTION",
             help="The share of slots that another machine computes too, to find faulty hardware. "
-            "It is 0.01 with balance or in a sharded pool, and otherwise 0.",
+            "It is 0.01 with balance or in a sharded pool, but not under job.steps.",
         ),
     ],
     "trust": Trust,

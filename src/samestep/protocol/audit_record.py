@@ -30,6 +30,7 @@ class AuditRecord:
     def __init__(self) -> None:
         self.credit = 0.0  # See `Audited`.
         self.turn = 0
+        self.knows_program = False  # Whether its last commit was open to audits.
         self.voids = 0  # How many attempts have been thrown away for their results.
         self.doubt: Doubt | None = None  # It is set until its step is committed.
         self.is_disputed = False  # Whether that awaits a third opinion.
@@ -76,8 +77,11 @@ class AuditRecord:
                 self.doubt = self.doubt and replace(self.doubt, digest=None)
                 self.is_disputed = False
                 self.voids += 1
-            case Halt() | Start():
+            case Halt():
                 self._drop_doubt()
+            case Start():
+                self._drop_doubt()
+                self.knows_program = False
             case Fork():
                 self._drop_doubt()
                 self._machines, self._passes, self._unaudited = (), {}, {}
@@ -95,6 +99,7 @@ class AuditRecord:
             self._has_new = False
             for machine in self._machines:
                 self._unaudited.setdefault(machine.home, commit.step)
+        self.knows_program = commit.audited is not None
         if (audited := commit.audited) is None:
             return
         self.turn += bool(audited.passed)

@@ -48,6 +48,8 @@ _HAS_SUMS, _SLOTS_THAT_TELL = 1 << 21, 2047
 class Body:
     """The function that `job.steps` calls for each run of a step."""
 
+    _calls_by_part = True  # The program's own function sees only a part, so audits may be default.
+
     def __init__(
         self, model: nn.Module, loss: LossFunction, state: dict[Any, Any], steps: range
     ) -> None:

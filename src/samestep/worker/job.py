@@ -194,6 +194,7 @@ class Job:
             return body(step)
 
         self._loop.self_check.expect_loop(body, self.world_size)
+        self._loop.is_by_step = not getattr(body, "_calls_by_part", False)
         return self._loop.steps(
             seeded, lambda value, _run: value, self._preparers(prepare, preparers)
         )

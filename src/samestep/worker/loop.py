@@ -87,6 +87,7 @@ class Loop:
         sees_first = not needs_first or self._show_first(session, state)
         self.self_check.begin_preamble(sees_first_state=sees_first)
         self._has_arrived = False
+        self.is_by_step = False  # See `Report`.
         self.in_pass = False
         self.over = False  # The job has ended, or this worker waits for that.
         self.failure: BaseException | None = None  # Why this worker can never end the job.
@@ -350,7 +351,7 @@ class Loop:
         is_early_warning = step.number.bit_count() == 1
         layout = self._state.layout() if thorough or saves or is_early_warning else {}
         if go.assignment.action is Action.RUN:
-            run.handed_over = self_check.handed_over
+            run.handed_over, run.is_by_step = self_check.handed_over, self.is_by_step
             if go.assignment.duty and not run.handed_over:
                 self._repeat(body, run, go.assignment.duty.repeated)
             value = self._run_body(body, step, run)

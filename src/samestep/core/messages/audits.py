@@ -34,3 +34,4 @@ class Report(Record, frozen=True):
     squares: dict[str, float] = field(default_factory=dict)  # By dtype, of its share of the sums.
     # What the step function changes and the loop uses. A repeat could then change the model.
     handed_over: tuple[str, ...] = ()
+    is_by_step: bool = False  # The program's function takes a whole step, so it could count them.

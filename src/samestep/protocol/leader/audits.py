@@ -52,6 +52,7 @@ class Audits:
     def __init__(self, term: Term, view: View) -> None:
         self._term, self._view, self._record = term, view, term.history.audits
         self._world_size, self._has_warned = view.world_size, False
+        self._is_by_step = False  # See `Report`. It is known from the view's first votes on.
         if (
             term.roster.policy.audit
             and not view.machines[1:]
@@ -70,6 +71,7 @@ class Audits:
             return None
         if fraction == 1:
             return Audit(0, record.turn, is_whole=True)
+        is_busy |= self._term.roster.policy.audit is None and not record.knows_program
         rounds = 0 if is_busy else int(self._credit / self._round_cost + 1e-9)
         return Audit(rounds, record.turn) if rounds else _NO_REPEATS
 
@@ -80,6 +82,7 @@ class Audits:
         # A proof that fails is settled by a trial.
         if not is_new or tally.dispute or not (tally.audits or record.doubt):
             return None
+        self._is_by_step |= any(each.is_by_step for each in tally.audits.values())
         slots = self._opinions(tally)
         if record.doubt and record.is_disputed:
             return self._decide(tally, record.doubt, slots)
@@ -97,7 +100,7 @@ class Audits:
     def stamped(self, commit: Commit, tally: Tally) -> Commit:
         """The commit, with what the step's audit has shown."""
         audit, record = self._term.directive.audit, self._record
-        if audit is None:
+        if audit is None or not (audit.repeats or self._fraction):
             return commit
         machines, following = self._view.machines, self._term.directive.following
         sizes = (size(tally.held[place]) for place in range(len(tally.held)))
@@ -136,6 +139,8 @@ class Audits:
             return 0
         if policy.audit is not None:
             return policy.audit
+        if self._is_by_step:
+            return 0
         return DEFAULT_FRACTION if term.balances or (policy.pool and term.history.sharding) else 0
 
     @property
@@ -163,7 +168,7 @@ class Audits:
         record = self._record
         if any(each.is_flagged for each in tally.audits.values()):
             return None if self._is_barred else Cause.FLAG
-        if _handed_over(tally):
+        if _handed_over(tally) or not self._fraction:
             return None
         for dtype, norm in _norms(tally).items():
             recent = record.norms.get(dtype, ())

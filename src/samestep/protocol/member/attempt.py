@@ -182,7 +182,10 @@ class Attempt:
             opinions = tuple(opinion for each in reports for opinion in each.opinions)
             is_flagged = any(each.is_flagged for each in reports)
             names = max((each.handed_over for each in reports), default=())
-            own.audits[self.layout.place] = Report(opinions, is_flagged, self.gauge.squares, names)
+            by_step = any(each.is_by_step for each in reports)
+            if self.gauge.is_on or is_flagged:
+                report = Report(opinions, is_flagged, self.gauge.squares, names, by_step)
+                own.audits[self.layout.place] = report
         own.delivered = self._local_workers.delivered
         own.lagging = any(x.absent and x.step is not None for x in self._local_workers.all)
         busy_us = max((each.read_us + each.compute_us for each in dones), default=0)

@@ -63,6 +63,7 @@ MAX_KEY_LENGTH = 1000
 # The limit for one step. The leader must merge all the keys between two heartbeats.
 MAX_KEYS = 100_000
 _LOOK_S = 0.01  # How often a thread that waits sends what other threads have contributed.
+_NO_NEWS = Report()
 _DTYPE_NAMES = {dtype: name for name, dtype in DTYPES.items()}
 
 
@@ -93,6 +94,7 @@ class BodyRun:
         self.repeated: list[Opinion] = []  # On other machines' slots.
         self.is_flagged = False  # See `Report`.
         self.handed_over: tuple[str, ...] = ()  # Likewise.
+        self.is_by_step = False  # Likewise.
         self._session, self._number = session, go.run
         self._lock = threading.RLock()
         self._threads, self._news = threads.Threads(), threading.Condition(self._lock)
@@ -311,8 +313,8 @@ class BodyRun:
             self._buffers.clear()
             read_us, compute_us = round(self.read_s * 1e6), round((busy_s - self.read_s) * 1e6)
             opinions = (*self.opinions.finish(is_own=True), *self.repeated)
-            has_news = opinions or self.is_flagged or self.handed_over
-            report = Report(opinions, self.is_flagged, {}, self.handed_over) if has_news else None
+            found = Report(opinions, self.is_flagged, {}, self.handed_over, self.is_by_step)
+            report = found if found != _NO_NEWS else None
             self._session.queue(Done(self._number, findings, read_us, compute_us, report))
             while not isinstance(self._receive(), Committed):
                 pass
