@@ -75,8 +75,9 @@ def main() -> None:
     if args.worker:
         return train(args)
     rates, digests = {"--audit=0": [], "default": []}, set()
+    as_default = ["--audit=0.01"] * args.shard  # What `train` gets. `job.steps` must ask for it.
     for name in [*rates] * args.repeats:
-        rate, added, digest = measure(args, [name] * (name != "default"))
+        rate, added, digest = measure(args, as_default if name == "default" else [name])
         print(f"{name:10} {rate:9.2f} steps/s, repeats took {added:.2%}", flush=True)
         rates[name].append(rate)
         digests.add(digest)

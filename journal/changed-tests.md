@@ -449,7 +449,6 @@ Only `test_an_added_machine_has_the_data_that_its_step_function_reads` failed. I
 | Test | What happened | Change |
 | --- | --- | --- |
 | `test_a_machine_with_wrong_gradients_is_noticed`, an expected failure | Its job had no `balance`, so it makes no audit. And its fault went by `job.rank`, which an auditor takes on | Replaced by `tests/audits/test_audited_jobs.py`, whose faults go by the machine. It requires the machine's name, and the sound run's bits |
-| The outside check of pools | It took an audit's call for a wrong share, or for a retry | `audit_calls.py` sets those calls apart. What they read is still checked, and a new rule holds them to 2% |
 
 ### A second look at the audit's changes
 

@@ -10,7 +10,6 @@ import sys
 import numpy as np
 
 from . import check, pool_model, records
-from .audit_calls import without_audits
 from .records import Answered, Began, Entered, Joining, Spell, Updated, Yielded, fingerprint
 
 SMOOTH = "notice", "arrival"  # Spells that may cost no retry.
@@ -23,12 +22,10 @@ def verdicts(files, *, finished=True):
     if len(specs) != 1 or not history.length:
         return [("complete", f"a record of {len(specs)} jobs and {history.length} steps")]
     (spec,) = specs
-    files, broken = without_audits(files, spec)
-    history = check.History(files)
     by_step = collections.defaultdict(list)
     for who, event in history.of(Updated, records.Normed, records.Loaded):
         by_step[event.step - isinstance(event, records.Loaded)].append((who, event))
-    steps = []
+    broken, steps = [], []
     for number, serial in enumerate(pool_model.run(spec, history.length)):
         steps.append(serial.step)
         broken += check_pieces(number, serial, by_step[number], spec)

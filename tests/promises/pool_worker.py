@@ -12,7 +12,6 @@ import msgspec
 import numpy as np
 
 import samestep
-from samestep.worker.body.stand_in import OutOfReach
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from promises import pool_model as model
@@ -86,11 +85,7 @@ def body(step):
                 part.contribute(name, values)
     place = step.slots, step.rank, step.world_size, slots
     record(records.Began(step.number, step.epoch, *place, step.replayed, seen))
-    try:
-        total, sums = int(step.result("ids")), {}
-    except OutOfReach:
-        record(records.CutShort(step.number))
-        raise
+    total, sums = int(step.result("ids")), {}
     if spec.copies:
         if step.number % 3:
             record(records.Normed(step.number, float(held.norm(step))))

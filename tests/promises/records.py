@@ -101,12 +101,6 @@ class Got(Event):
     value: str
 
 
-class CutShort(Event):
-    """The body was refused its first result, as in an audit."""
-
-    step: int
-
-
 class Returning(Event):
     """The body is about to return. Until then its step cannot commit."""
 
@@ -203,7 +197,7 @@ class Spell(Event):
     machines: int  # At its end.
 
 
-_InBody = Entered | CutShort | Began | Read | Sent | Got | Normed | Returning | Updated
+_InBody = Entered | Began | Read | Sent | Got | Normed | Returning | Updated
 _InLoop = Yielded | Evaluated | Carried | Passed | Breaking
 _FromOutside = Answered | Listed | Twin | Loaded | Destroyed | Fault | Spell
 _decoder = msgspec.json.Decoder(Joining | Joined | _InBody | _InLoop | Ended | _FromOutside)

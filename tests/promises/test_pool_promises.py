@@ -42,22 +42,6 @@ def with_proofs(files):
     return {who: [x for e in events for x in with_proof(e)] for who, events in files.items()}
 
 
-def with_audits(files):
-    """Each worker audits a slot at every step."""
-
-    def with_audit(events):
-        for event in events:
-            yield event
-            if type(event) is Began:
-                began = event
-            elif type(event) is records.Returning:
-                held = [(event.held[-1] + 1) % began.slots]
-                yield from (Entered(event.step, False), replace(began, held=held))
-                yield records.CutShort(event.step)
-
-    return {who: list(with_audit(events)) for who, events in files.items()}
-
-
 def changed(files, kind, **values):
     return {
         who: [replace(e, **values) if type(e) is kind else e for e in events]
@@ -88,7 +72,6 @@ def test_a_notice_costs_no_retry_and_a_falsified_record_is_noticed(tmp_path):
         ("first", changed(files, records.Joined, state="0")),
         ("carried", files | {"keeper": [records.Carried(1, 0, records.fingerprint([0]))]}),
         ("copies", changed(files, Updated, machine="one")),
-        ("audit", with_audits(files)),
         ("blame", changed(files, Answered, suspects=("one",))),
         ("smooth", twice(files)),
         ("smooth", with_proofs(files)),

@@ -36,7 +36,7 @@ class AgentOptions:
     no_self_test: bool = False
     # Audits find a machine that computes wrongly. Without `balance` or a sharded pool they are off
     # unless this is given, since a rank may have data of its own. Give it if any rank can compute
-    # any slot, and more than once. See journal/audit.md.
+    # any slot, and more than once. `job.steps` always needs it. See journal/audit.md.
     audit: float | None = None
     trust: bool = False
     checkpoint_dir: Location | None = None
