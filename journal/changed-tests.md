@@ -459,4 +459,4 @@ Only `test_an_added_machine_has_the_data_that_its_step_function_reads` failed. I
 | The periods of a state's check | As strict: the same numbers. Only read |
 | Six slots on two machines, and the simulator's halt for a spare | Both tests are new with the audit, and follow its design. Only read |
 | "No proof is blamed" | The same bug. Only read |
-| An audit's calls in the check of pools | Slightly looser: a second call with one foreign slot is no longer a wrong share. The rule of 2% bounds that, and what the call reads is still checked. Only read |
+| The check of pools | As it was. Its program gets no audit by default, so of the outside checks only `training.py` has been run with many |
