@@ -1,0 +1,32 @@
+"""A guard that the source shows, around a loop that the reader of source gives up on."""
+
+import pytest
+
+PROGRAM = """
+import os, numpy as np, samestep
+
+state, name = {{"w": np.zeros(1)}}, "sum"
+add = {add}
+
+class Runner:
+    def fit(self, job):
+        for _, total in job.map_reduce(lambda part: {{"g": add(part.ids)}}):
+            state["w"] += total["g"]
+
+data = samestep.Manifest.from_counts([8])
+with samestep.join(data, seed=1, global_batch=2, slots=2, state=state) as job:
+    if not os.path.exists("exported"):
+        Runner().fit(job)
+    np.savetxt("exported", state["w"], "%d")
+"""
+OPEN = pytest.mark.xfail(strict=True, reason="skipped-loop-exports-first-weights")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("add", ["np.sum", pytest.param("getattr(np, name)", marks=OPEN)])
+def test_a_refused_rerun_keeps_the_export(shell, add):
+    (shell.folder / "train.py").write_text(PROGRAM.format(add=add))
+    line = "run", "--dir", "run", "--coordinators", 1, "train.py"
+    shell.run(*line)
+    shell.run(*line, "a new argument", code=2)
+    assert (shell.folder / "exported").read_text() == "28\n"
