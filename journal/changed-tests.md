@@ -433,3 +433,19 @@ Only `test_an_added_machine_has_the_data_that_its_step_function_reads` failed. I
 | `test_a_resume_with_my_script_calls_nothing_of_theirs` | It was an expected failure | It also wants exit 2, twice, and tries a fork, plain `python` and `--trust` |
 | `test_loading_imports_nothing_and_makes_only_data` | It alters saved data, which now breaks the seal | It states trust, so the decoder meets the same nodes, with the same assertions |
 | `test_a_program_is_its_plain_twin_and_faults_change_no_bit` | Nothing resumed these programs with no seal | The resume of `stopped` has a new home. That of `broken` keeps the old one |
+
+## A reading of the changes from 2589f077 to 7cd7ad21
+
+It was independent of each of these. All were only read.
+
+| Change | Verdict |
+| --- | --- |
+| `test_a_program_that_skips_its_loop_with_steps_left_exports_no_first_weights` | Stricter: it wants no export at all, even from a `finally` |
+| Simulated forks get the checkpoint of step 0 | Sound, since `fork` now writes it. No simulated fork lacks it any more, as one of 0.4.0 does |
+| The referee takes a report of a lost pass for the survivor's rank | Sound. It is for that rank alone, though for any of its passes before the survivor's step |
+| The sweep's refusal, `running`, the odd machine and the shared address | As strict. A name or an equal command lets each reach the check that it tests |
+| The four rows of "Seals on carried data" | As strict. The first no longer checks which step is named |
+| `test_an_object_that_comes_to_hold_more_than_data_is_lost` | Stricter: a refusal, where it took a line in the log |
+| `test_an_assignment_in_another_file_is_named` | As strict. Its call now goes through a function, with two kinds of import |
+| `test_foresight.py` hides the other modules of its process | Sound, since they depended on the order of tests |
+| Expected failures that now pass | Their assertions are unchanged, or stricter |
