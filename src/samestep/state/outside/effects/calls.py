@@ -8,7 +8,7 @@ import builtins
 import io
 import sys
 from collections import defaultdict, deque
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Collection, Container, Iterable, Iterator, Mapping
 from functools import cached_property, partial
 from inspect import getattr_static
 from logging import Logger
@@ -63,7 +63,7 @@ class Calls:
         self._source, self._loop, self._variables, self._held = source, loop, variables, held
         self._meanings: dict[ast.AST, list[Meaning]] = {}
 
-    def first_unseen(self, code: Iterable[ast.AST]) -> str:
+    def first_unseen(self, code: Iterable[ast.AST], outlets: Container[str]) -> str:
         """What in this code may leave something unseen. It is the same in each process."""
         seen, found = set(code), set[str]()
         todo = list(seen)
@@ -76,7 +76,8 @@ class Calls:
                     todo += {meaning} - seen
                     seen.add(meaning)
                 elif not _is_seen(meaning, called, is_used=is_used) or self._is_in_memory(meaning):
-                    found.add(f"{ast.unparse(called)}()")
+                    is_sent = isinstance(meaning, Library) and meaning.name in outlets
+                    found.update(() if is_sent else [f"{ast.unparse(called)}()"])
         return min(found, default="")
 
     def _is_in_memory(self, meaning: Meaning | None) -> bool:
@@ -141,6 +142,8 @@ class Calls:
                 given = self._source.given.get(self._source.place_of(node), ())
                 if (value := self._value_of(node)) is not None:
                     return self._of_value(value)
+                if name == "cls" and not given:
+                    return self._classes(node)
                 if name == "self":
                     return self._instances(node)
                 if not given and name in vars(builtins):
@@ -178,6 +181,13 @@ class Calls:
             case ast.Constant(None):
                 return []
         return [_DATA]
+
+    def _classes(self, node: ast.AST) -> list[Meaning]:
+        """The class around it, and its subclasses."""
+        names = {each.name for each in self._source.around(node) if type(each) is ast.ClassDef}
+        held = (x for each in self._variables.values() for x in list(each.values()))
+        kinds = (each for each in held if is_a(each, type))
+        return [Own(each) for each in kinds if any(x.__name__ in names for x in each.__mro__)]
 
     def _instances(self, node: ast.AST) -> list[Meaning]:
         """Those of the class around it that a variable holds, or an attribute of one."""

@@ -1,6 +1,7 @@
 """The libraries' calls that are known to leave nothing unseen on which training could depend.
 
-Any other call may. So a name that is missing here costs a refusal, and never a wrong result.
+Any other call may, unless `outlets.py` shows that the program only sends things to its library.
+So a name that is missing here costs a refusal, and never a wrong result.
 """
 
 import re
@@ -13,7 +14,7 @@ _OUTPUT = re.compile(
     r"|pprint|requests|rich|safetensors|seaborn|shutil|sqlite3|structlog|subprocess|sys\.std...|tarfile"
     r"|tempfile|tensorboardX?|threading|torch\.(profiler|utils\.tensorboard)|tqdm|traceback|trackio"
     r"|urllib|wandb|warnings\.warn|yaml|zipfile|absl\.logging"
-    r"|click|prometheus_client|termcolor|typer)\b"
+    r"|click|dvclive|prometheus_client|termcolor|typer)\b"
 )
 # A checkpoint has what they change, or each pass begins it afresh.
 _KEPT = re.compile(
@@ -45,8 +46,18 @@ _WRITES = re.compile(
     r"(save|log|print|write|dump|to_|wait|reset_peak|assert_)\w*|\w+_|backward|chdir|chmod|close"
     r"|collect|copyto|empty_cache|_?exit|flush|fsync|kill|link|lseek|makedirs|mkdir|readv?|remove"
     r"|rename|replace|rmdir|sleep|symlink|synchronize|system|unlink|utime|block_until_ready|update_bn"
-    r"|contribute|checkpoint"
+    r"|contribute|checkpoint|export|barrier"
 )
+# A method of an unknown library may change its arguments, or patch another library. These don't.
+_VERBS = (
+    "alert|check|dump|export|log|message|notify|plot|print|publish|push|record|report|save|send"
+    "|show|track|upload|write"
+)
+_SENDS = re.compile(
+    rf"({_VERBS})([_A-Z]\w*)?|\w+_({_VERBS})|\w+Message|add_(figure|histogram|image|scalar|text)s?"
+    r"|close|finish|flush|gauge|init|login|post|savefig"
+)
+_RUNS_ANYTHING = "cffi", "cffi_backend", "eval", "exec", "import__"
 
 
 def is_harmless(name: str, *, is_used: bool) -> bool:
@@ -54,9 +65,32 @@ def is_harmless(name: str, *, is_used: bool) -> bool:
     name, word = name.lstrip("_"), name.rpartition(".")[2]
     if _OUTPUT.match(name) or _KEPT.match(name):
         return True
-    package = re.split(r"\W", name)[0]
+    package = package_of(name)
     is_used |= package == "numpy"  # It may write into an argument, and the search sees that.
     return package in _COMPUTING and ("()" in name or only_computes(word, is_used=is_used))
+
+
+def package_of(name: str) -> str:
+    return re.split(r"\W", name.lstrip("_"))[0]
+
+
+def _is_unknown(name: str) -> bool:
+    known = _COMPUTING, sys.stdlib_module_names, _RUNS_ANYTHING
+    return not (_KEPT.match(name) or any(package_of(name) in each for each in known))
+
+
+def may_be_an_outlet(name: str) -> bool:
+    word = name.rpartition(".")[2]
+    return _is_unknown(name) and word != "init" and not _SETTING.match(word)
+
+
+def is_output(name: str, word: str) -> bool:
+    """Whether a call only sends its arguments out. `word` is its last name in the source."""
+    if _OUTPUT.match(name.lstrip("_")):
+        return True
+    if _is_unknown(name):
+        return bool(_SENDS.fullmatch(word)) and not _SETTING.match(word)
+    return word.startswith("save")
 
 
 def may_be_assigned(name: str) -> bool:

@@ -18,6 +18,7 @@ from samestep.state.outside.changes import Change, Search
 from samestep.state.outside.effects.calls import Calls
 from samestep.state.outside.effects.libraries import is_harmless
 from samestep.state.outside.effects.loop import Loop
+from samestep.state.outside.effects.outlets import Outlets
 from samestep.state.outside.effects.places import MAY_HAVE_PLACES, lost_places
 from samestep.state.outside.effects.source import Source, variable
 from samestep.state.outside.kinds import attributes_of, is_a
@@ -64,9 +65,10 @@ class LostEffects:
         for each in self._waits:
             self._loop.add(self._source, each)
         calls = Calls(self._source, self._loop, scopes, set(self._seen(search, stack)))
+        outlets = Outlets(self._source, self._loop, calls)
         for change in (changes[key] for key in changes.keys() - self._judged):
             places = self._places(change, search.owners[change.path][0], scopes)
-            if call := calls.first_unseen(self._decided_by(places, change.name)):
+            if call := calls.first_unseen(self._decided_by(places, change.name), outlets):
                 self.names.add(f"{EFFECT}`{call[-_LONGEST:]}` behind {listed([change.name])}")
         if has_run and not self._knows_places:
             moved = lost_places(self._source, self._loop, calls)

@@ -137,11 +137,21 @@ class Source:
                 for argument, value in zip(names[::-1], values[::-1], strict=False):
                     self._flows[None, name].add(place := variable(node, argument.arg))
                     yield place, value
+                yield from ((place, node) for place in self._wrapped_as(node))
             case ast.Call(function, values, keywords):
                 for called in self._functions.get(last_word(function), ()):
                     keys = (x.arg for x in called.args.args if x.arg not in ("self", "cls"))
                     pairs = *zip(keys, values, strict=False), *((x.arg, x.value) for x in keywords)
                     yield from ((variable(called, key), x) for key, x in pairs if key)
+
+    def _wrapped_as(self, function: ast.FunctionDef) -> Iterator[Place]:
+        """The arguments by which the program's own decorators get this function."""
+        for decorator in function.decorator_list:
+            called = getattr(decorator, "func", decorator)
+            for outer in self._functions.get(last_word(called), ()):
+                for taker in [outer] if called is decorator else outer.body:
+                    if isinstance(taker, FUNCTIONS):
+                        yield from (variable(taker, x.arg) for x in taker.args.args[:1])
 
     def _unpacked(self, target: ast.expr, value: ast.expr) -> Iterator[tuple[Place, ast.expr]]:
         if not isinstance(target, ast.Tuple | ast.List):

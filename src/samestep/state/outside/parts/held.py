@@ -16,7 +16,14 @@ from functools import partial
 from inspect import getattr_static, isroutine
 from itertools import islice, pairwise
 from re import Pattern
-from types import BuiltinFunctionType, FunctionType, MethodDescriptorType, MethodType, ModuleType
+from types import (
+    BuiltinFunctionType,
+    FunctionType,
+    MethodDescriptorType,
+    MethodType,
+    ModuleType,
+    SimpleNamespace,
+)
 from typing import Any
 
 from samestep.state.outside.encoding import is_resource, native_base
@@ -215,7 +222,7 @@ def _is_all_data(value: Any) -> bool:
             todo += each.func, each.args, each.keywords
         elif type(each) is MethodType:
             todo.append(each.__self__)
-        elif _is_object(each):
+        elif _is_object(each) or type(each) is SimpleNamespace:
             try:
                 todo += _contents(each).values()
             except Exception:  # A tokenizer with a part that is written in Python has no state.
