@@ -1,4 +1,4 @@
-# The program's own decorator is taken for a library's call (open)
+# The program's own decorator is taken for a library's call (fixed)
 
 **Found by** an independent test of [lost effects](unseen-data-lost-at-resume.md), which brought it.
 
@@ -8,4 +8,7 @@ The job names "the effect of `f()`", though no library is called. Once it has ru
 
 **Cause.** `effects/calls.py` finds no value for the wrapper's free variable, and counts an unknown callee as a library's.
 
-**Test.** `tests/open/test_own_wrappers.py`.
+**Fix.** A decorated function flows into its decorator's first argument. `cls` stands for the class around it and its subclasses, since a subclass's `__init__` may make the call.
+A constant key of `**keywords` stands for what callers give by that name.
+
+**Test.** `tests/state/test_guarded_output.py` has each shape twice: around `print`, and around `srand`.

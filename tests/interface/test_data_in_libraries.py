@@ -69,6 +69,24 @@ def test_a_fork_is_refused_the_flag_of_a_lost_call(shell):
     assert "Make such a call in each pass" in told
 
 
+def test_a_fork_gets_a_count_that_guards_an_unknown_logger(shell):
+    (packages := shell.folder / "site-packages").mkdir()
+    (packages / "board.py").write_text("rows = []\ndef log(row): rows.append(row)")
+    before = """
+        sys.path.append("site-packages"); import board
+        def timed(function):
+            def wrapper(row): return function(row)
+            return wrapper
+        @timed
+        def report(row): board.log(row)
+        count = 0
+    """
+    write(shell, before=before, loop="count += 1; state['w'] += count\nif count % 2: report(n)")
+    run(shell, workers=1)
+    shell.run("fork", "run", "--at", 6, "--dir", "fork")
+    assert result(run(shell, workers=1, folder="fork")) == 12 + 78
+
+
 def test_a_new_worker_has_the_effect_of_a_call_behind_a_flag(shell):
     before = "import ctypes; c = ctypes.CDLL(None); c.srand(7); first = c.rand(); seeded = False"
     loop = """

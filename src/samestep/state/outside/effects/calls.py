@@ -163,6 +163,10 @@ class Calls:
                     sources = [function.value] if type(function) is ast.Attribute else values
                     found += (x for each in sources for x in self._items(each))
                 return found
+            case ast.Subscript(ast.Name() as owner, ast.Constant(str(key))) if self._has_keywords(
+                owner
+            ):
+                return self._items(owner) or self._given(key)
             case ast.Subscript(owner) | ast.Starred(owner):
                 return self._items(owner)
             case ast.alias(name, other):
@@ -181,6 +185,10 @@ class Calls:
             case ast.Constant(None):
                 return []
         return [_DATA]
+
+    def _has_keywords(self, node: ast.Name) -> bool:
+        functions = (x for x in self._source.around(node) if isinstance(x, FUNCTIONS))
+        return any(x.args.kwarg and x.args.kwarg.arg == node.id for x in functions)
 
     def _classes(self, node: ast.AST) -> list[Meaning]:
         """The class around it, and its subclasses."""
