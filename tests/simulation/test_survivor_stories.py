@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from samestep.core.entries import StateSource
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Action, Process
+from samestep.protocol.member.directives import Directives
 from samestep.protocol.member.heartbeats import Heartbeats
 
 from .test_checkpoint_stories import drifting, files, new_job
@@ -450,3 +451,20 @@ def test_a_survivor_that_takes_a_lost_rank_drops_no_pass_in_silence(spare, rank,
     assert finishes(job)
     job.referee.passes.require_none_dropped()
     assert (view.ahead, view.survivor, view.cut_short) == (21, rank, lost)
+
+
+@LAYOUTS
+def test_the_successor_of_a_survivor_that_dies_in_the_roll_call_has_its_slots(monkeypatch, workers):
+    def enter(directives, view):
+        if view.ahead and survivor.alive and directives._context is survivor.agent.member.context:
+            survivor.die()
+            survivor.agent.exited(survivor, "was killed")
+        real_enter(directives, view)
+
+    job, tasks = drifting(workers), []
+    real_enter, begin = Directives._enter, Worker._begin
+    kill_others(job, survivor := in_the_pass(job, 20))
+    monkeypatch.setattr(Directives, "_enter", enter)
+    monkeypatch.setattr(Worker, "_begin", lambda x, go: tasks.append(go.assignment) or begin(x, go))
+    assert job.world.run(2000, job.ended) and job.referee.ending.code is Exit.FINISHED
+    assert not survivor.alive and all(each.shared != () for each in tasks)

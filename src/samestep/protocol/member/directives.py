@@ -142,6 +142,8 @@ class Directives:
             context.local_workers.arrange(view, ranks, step, continuous=continuous)
             if lost := context.local_workers.cut_short:  # Only a view can put that in the ledger.
                 self._heartbeats.abort(f"rank {spell(lost)} was replaced as the view changed")
+            elif any(x.rank == view.survivor and x.step is None for x in context.local_workers.all):
+                self._heartbeats.abort(f"rank {view.survivor} was lost as the view changed")
 
     def _evict(self, order: Evict) -> None:
         local_workers = self._context.local_workers
