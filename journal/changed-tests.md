@@ -449,3 +449,9 @@ It was independent of each of these. All were only read.
 | `test_an_assignment_in_another_file_is_named` | As strict. Its call now goes through a function, with two kinds of import |
 | `test_foresight.py` hides the other modules of its process | Sound, since they depended on the order of tests |
 | Expected failures that now pass | Their assertions are unchanged, or stricter |
+
+## The program's own wrappers
+
+| Test | Why it changed | Now |
+| --- | --- | --- |
+| `test_a_call_of_the_programs_own_resumes` | Two of its cases were expected failures, and are mended | They are cases of `test_a_line_behind_the_best_loss_resumes`, with the same assertions, as a script and as a function |
