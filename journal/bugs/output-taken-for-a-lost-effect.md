@@ -19,6 +19,9 @@ Most of those libraries were stand-ins with the real ones' names. fsspec, pandas
 Each path must end in a statement that only sends: `print`, a listed package's call, or an unknown one's with a verb such as `log`, `save` or `upload`. Any other end keeps the refusal, and so does a setter's name.
 C libraries, Python's own and the listed computing ones are judged as before. `export` and `barrier` were added to their verbs.
 
+**A wrong guess.** The first version took each `write` for output. An independent trial wrote a library's text to a `StringIO`, read it back, and got 2.72 for 6.72 with exit 0.
+So no write, dump or save counts in a program that names such a buffer. Nor does what goes to a thread or to SQLite.
+
 | What is left | Outcome |
 | --- | --- |
 | A call with another verb, such as `redis.set` or `vis.line`, or an assignment to an unlisted library's item | Refused, though correct |

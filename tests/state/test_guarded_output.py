@@ -166,6 +166,10 @@ MISTAKEN = {
     "a logarithm": ("", "np.log(len(str(y.draw())), out=state['w'])", ""),
     "a function's read": ("def f(): k = y.sample(); return k", "y.push(n)", "see(f())"),
     "a step function": ("def f(part): return y.sample()\ng = [f]", "y.push(n)", ""),
+    "a buffer": ("", "y.push(n)", "s = io.StringIO(); s.write(str(y.size)); see(s.getvalue())"),
+    "a print to one": ("s = io.StringIO()", "y.push(n)", "print(y.size, file=s); see(s.tell())"),
+    "a dump to one": ("import json; s = io.StringIO()", "y.push(n)", "json.dump(str(y.size), s)"),
+    "a thread": ("", "threading.Thread(target=unknown.patch_torch).start()", ""),
     "a layer": ("class A:\n  def forward(self): return y.sample()", "y.push(n)", ""),
     "another library's read": ("z = functools.partial(str, y)", "y.push(n)", "see(z())"),
 }
@@ -177,3 +181,10 @@ def test_a_call_on_which_training_may_depend_is_named(program, stand_ins, case):
     stand_ins(before := f"import unknown; y = unknown.Client(); x = 0\n{before}")
     unsaved = program.write(before, f"if not x: {line}; x = 1\n{each}").run().carried.unsaved
     assert [name for name in unsaved if name.startswith("the effect of `")]
+
+
+@pytest.mark.xfail(strict=True, reason="unseen-data-lost-at-resume")
+def test_so_is_a_patch_whose_result_is_printed(program, stand_ins):
+    stand_ins(before := "import unknown; x = 0")
+    run = program.write(before, "if not x: print(unknown.patch_torch()); x = 1").run()
+    assert run.carried.unsaved

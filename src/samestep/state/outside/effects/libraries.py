@@ -57,6 +57,7 @@ _SENDS = re.compile(
     rf"({_VERBS})([_A-Z]\w*)?|\w+_({_VERBS})|\w+Message|add_(figure|histogram|image|scalar|text)s?"
     r"|close|finish|flush|gauge|init|login|post|savefig"
 )
+_MAY_GIVE_BACK = "concurrent", "sqlite3", "threading"
 _RUNS_ANYTHING = "cffi", "cffi_backend", "eval", "exec", "import__"
 
 
@@ -87,7 +88,7 @@ def may_be_an_outlet(name: str) -> bool:
 def is_output(name: str, word: str) -> bool:
     """Whether a call only sends its arguments out. `word` is its last name in the source."""
     if _OUTPUT.match(name.lstrip("_")):
-        return True
+        return package_of(name) not in _MAY_GIVE_BACK
     if _is_unknown(name):
         return bool(_SENDS.fullmatch(word)) and not _SETTING.match(word)
     return word.startswith("save")

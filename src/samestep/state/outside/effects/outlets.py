@@ -136,8 +136,16 @@ class Outlets:
     def _is_own(self, function: ast.AST) -> bool:
         return any(isinstance(each, ast.AST) for each in self._calls.meanings(function))
 
+    def _may_fill_a_buffer(self, call: ast.Call) -> bool:
+        """What goes to a file in memory may be read back."""
+        writes = last_word(call.func).startswith(("write", "dump", "save"))
+        has_one = any(self._source.mentions.get(each) for each in ("StringIO", "BytesIO"))
+        return has_one and (writes or any(each.arg == "file" for each in call.keywords))
+
     def _is_output(self, statement: ast.AST) -> bool:
         match statement:
+            case ast.Expr(ast.Call() as call) if self._may_fill_a_buffer(call):
+                return False
             case ast.Expr(ast.Call(function)) if not self._is_own(function):
                 if names := self._libraries(function):
                     return all(is_output(each, last_word(function)) for each in names)
