@@ -164,10 +164,10 @@ def test_a_lone_worker_has_no_self_test(shell):
     assert (result(done), "--self-test does nothing" in done.err) == (24, True)
 
 
-# The kernel keeps a file's offset, so that is data that nothing can name.
+# The kernel keeps what is left in a pipe, so that is data that nothing can name.
 UNNAMED = {
-    "before": "from samestep.system.linux import memfd_create\nfile = memfd_create('')\n"
-    "calls = iter(lambda: os.lseek(file, 1, os.SEEK_CUR) - 1, None)",
+    "before": "pipe, end = os.pipe()\nos.write(end, bytes(range(256)))\n"
+    "calls = iter(lambda: os.read(pipe, 1)[0], None)",
     "loop": "if next(calls) == 3: state['w'] += 100",
 }
 
