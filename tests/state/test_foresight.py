@@ -118,3 +118,22 @@ def test_a_callback_that_one_rank_has_counts_there(program):  # noqa: F811
 def test_a_test_that_the_rank_does_not_settle_counts_on_every_rank(program):  # noqa: F811
     program.write(ROWS, "if n > 98 and n % job.world_size == job.rank: rows.append(n)")
     assert foreseen(program, 0) == foreseen(program, 2) == {"rows"}
+
+
+OPTIONS = ROWS + "args = argparse.Namespace(k=0)\ndef has(k): return args.k == k and n > 98\n"
+BEHIND = ["job.rank < args.k", f"args.k and {LATE}", "has(1) and job.rank == 0"]
+
+
+@pytest.mark.parametrize("test", BEHIND)
+def test_a_change_behind_an_option_that_is_off_does_not_count(program, test):  # noqa: F811
+    assert not foreseen(program.write(OPTIONS, f"if {test}: rows.append(n)"), 0)
+
+
+@pytest.mark.parametrize("test", BEHIND)
+@pytest.mark.parametrize(
+    "turn",
+    ["args.k = 1", "setattr(args, 'k', 1)", "vars(args).update(k=1)", "args = type(args)(k=1)"],
+)
+def test_it_does_if_a_pass_may_turn_that_on(program, test, turn):  # noqa: F811
+    program.write(OPTIONS, f"if n == 98: {turn}\nif {test}: rows.append(n)")
+    assert foreseen(program, 0) == {"rows"}

@@ -24,6 +24,7 @@ from samestep.state.outside.census import Census, Known, Path
 from samestep.state.outside.changes import Change, Reads, Search
 from samestep.state.outside.effects.lost import LostEffects
 from samestep.state.outside.encoding import Encoder
+from samestep.state.outside.foresight.options import options_off
 from samestep.state.outside.foresight.writes import Foresight, Wait
 from samestep.state.outside.frames import names_read
 from samestep.state.outside.interpreter import CannotSave
@@ -90,7 +91,9 @@ class Carried:
         frames = {key: x.value for key, x in roots.items() if type(x.kind) is running.Frame}
         self._waits = [(each.f_code, each.f_lasti) for each in frames.values()]
         self._census.roots = known = {key: Known((key,), root.kind) for key, root in roots.items()}
-        self._lines = [Wait(x.f_code, x.f_lineno, known[key]) for key, x in frames.items()]
+        self._lines = [
+            Wait(x.f_code, x.f_lineno, known[key], options_off(x)) for key, x in frames.items()
+        ]
         reached = self._census.take([(roots[x].value, known[x]) for x in roots], sampler, covered)
         self._links = Links(self._census, reached, [*firsts, *sampler.saved.by_name.values()])
         self._links.apply(links, roots, sampler.saved)

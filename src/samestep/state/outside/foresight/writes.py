@@ -9,10 +9,11 @@ from collections.abc import Collection, Iterable, Iterator
 from functools import cached_property
 from itertools import accumulate
 from types import CodeType
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from samestep.state.outside.census import Census, Known
 from samestep.state.outside.foresight.branches import Branches, Runs
+from samestep.state.outside.foresight.options import Options, staying_off
 from samestep.state.outside.foresight.source import Function, Source
 from samestep.state.outside.foresight.targets import Targets, classes_of
 from samestep.state.outside.kinds import has_state_dict, is_own_code
@@ -35,6 +36,7 @@ class Wait(NamedTuple):
     code: CodeType
     line: int
     known: Known
+    off: dict[tuple[str, str], Any]
 
 
 class Foresight:
@@ -50,26 +52,31 @@ class Foresight:
         self._source = Source(each[0] for each in files.values())
         self._frames: dict[ast.AST, Known] = {}
         self._loops: list[ast.AST] = []
-        for code, line, known in waits:
+        self._off: dict[ast.AST, Any] = {}
+        for code, line, known, off in waits:
             for scope in _scopes_of(code, files[code.co_filename]):
                 self._frames[scope] = known
                 loops = (x for x in nodes_of(scope) if isinstance(x, ast.For | ast.While))
                 self._loops += [x for x in loops if x.lineno <= line <= (x.end_lineno or 0)][:1]
+                self._off.update(staying_off(self._source, scope, off, self._loops))
         self._bodies = {x for code in bodies for x in _scopes_of(code, files[code.co_filename])}
         self._bodies -= self._frames.keys()
 
     def names(self, rank: int, size: int, wanted: Collection[str]) -> set[str]:
         """What only the step function changes is a cache, unless its last word is `wanted`."""
         branches = Branches(self._source, rank, size, self._bodies)
-        of_body = self._written(self._bodies, Runs.APART, branches)
+        options = Options(self._source, rank, size, self._off)
+        of_body = self._written(self._bodies, Runs.APART, branches, options)
         found = {name for name in of_body if name.rpartition(".")[2] in wanted}
-        return found.union(self._written(self._loops, Runs.ALIKE, branches))
+        return found.union(self._written(self._loops, Runs.ALIKE, branches, options))
 
     @cached_property
     def _targets(self) -> Targets:
         return Targets(self._source, self._census, self._frames)
 
-    def _written(self, first: Iterable[ast.AST], how: Runs, branches: Branches) -> Iterator[str]:
+    def _written(
+        self, first: Iterable[ast.AST], how: Runs, branches: Branches, options: Options
+    ) -> Iterator[str]:
         todo = [(each, how) for each in first]
         seen = set(todo)
         for code, by_caller in todo:
@@ -80,6 +87,8 @@ class Foresight:
             for node in nodes_of(code):
                 target, called = self._changed_by(node), self._functions_at(node)
                 if not (target or called) or (runs := branches.runs(node, code)) is Runs.NEVER:
+                    continue
+                if options.runs(node, code) is Runs.NEVER:
                     continue
                 runs = outer if runs is Runs.ALIKE else runs
                 if target and runs is Runs.APART:
