@@ -40,10 +40,13 @@ def staying_off(
     stores = [x for x in names if type(x.ctx) is not ast.Load]
     looped = {x for each in loops for x in ast.walk(each)}
     changing = {x.id for x in stores if x in looped or source.scopes[x] is not home}
+    assigned = {
+        x.attr for x in source.parents if type(x) is ast.Attribute and type(x.ctx) is ast.Store
+    }
     for name in (x for x in names if x.id not in changing):
         match source.parents[name]:
             case ast.Attribute(_, key) as read if (name.id, key) in off:
-                if (None, key) not in source.given:
+                if key not in assigned:
                     yield read, off[name.id, key]
 
 
