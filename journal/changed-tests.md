@@ -482,3 +482,9 @@ It was independent of each of these. All were only read.
 | Test | Why it changed | Now |
 | --- | --- | --- |
 | `test_a_call_of_the_programs_own_resumes` | Two of its cases were expected failures, and are mended | They are cases of `test_a_line_behind_the_best_loss_resumes`, with the same assertions, as a script and as a function |
+
+## Data that nothing names
+
+| Test | Why it changed | Now |
+| --- | --- | --- |
+| The four tests of `test_proofs.py` that take their data from `UNNAMED` | They need data that only a proof finds. A descriptor's offset is now named, so the job replayed, and two of them got exit 0 | The same numbers come from a pipe. No assertion changed |
