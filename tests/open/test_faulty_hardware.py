@@ -4,7 +4,9 @@ import re
 
 import pytest
 
+from tests.faults.test_wrong_states import Job, model
 from tests.interface.small_jobs import result, run, write
+from tests.open.expected import expect, open_bug
 
 pytestmark = pytest.mark.slow
 # A state of 4 MiB is not compared at every step.
@@ -41,3 +43,34 @@ def test_each_message_after_a_flipped_bit_has_a_fork_that_gives_the_right_model(
         (line,) = re.findall(r"`samestep (fork [^`]*)`", halt.messages[-1])
         shell.run(*line.replace("RUN", "run").replace("NEW", f"fork{number}").split())
         assert result(run(shell, folder=f"fork{number}")) == 140
+
+
+@open_bug("single-change-taken-for-a-fault")
+def test_a_change_that_the_program_makes_once_on_one_rank_stops_the_job(shell):
+    write(shell, loop="if (n, job.rank) == (7, 2) and once('changed'): state['w'] += 1")
+    expect(ended(shell).process.returncode == 4)
+
+
+@open_bug("two-faulty-machines-go-unnamed")
+def test_three_sound_machines_outvote_two_faulty_ones(shell):
+    loop = "if n == 11 and rank > 2 and once(f'flipped{rank}'): flip(state['w'], rank)"
+    job = Job(shell, machines=5, loop=loop)
+    assert model(job.fork_from(job.with_fault(code=4))) == job.sound_model()
+    expect(len(job.suspects()) == 2)
+
+
+@open_bug("printed-fork-is-too-late")
+@pytest.mark.parametrize("audit", [0, 0.01])
+def test_the_fork_after_a_failed_proof_lies_before_a_lasting_fault(shell, audit):
+    before = """
+    is_faulty = os.environ["RANK"] == "0" and not os.path.exists("died")
+    gradient = lambda part: {"g": np.ones(2) * (1 + (is_faulty and part.step >= 3))}
+    """
+    write(shell, before=before, loop="if (n, job.rank) == (9, 2): die_once()")
+    line = *JOB[:-1], "--no-self-test", "--audit", audit
+    shell.run(*line, "--until", 6, "train.py", code=75)  # Its checkpoints have the fault.
+    halted = shell.run(*line, "train.py", code=4)
+    (fork,) = re.findall(r"`samestep (fork [^`]*)`", halted.messages[-1])
+    shell.run(*fork.replace("RUN", "run").replace("NEW", "fork").split())
+    assert ("to be safe, fork at 0" in halted.messages[-1]) == bool(audit)
+    expect(result(run(shell, folder="fork")) == 12)
