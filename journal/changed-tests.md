@@ -488,3 +488,24 @@ It was independent of each of these. All were only read.
 | Test | Why it changed | Now |
 | --- | --- | --- |
 | The four tests of `test_proofs.py` that take their data from `UNNAMED` | They need data that only a proof finds. A descriptor's offset is now named, so the job replayed, and two of them got exit 0 | The same numbers come from a pipe. No assertion changed |
+
+## A skipped loop
+
+| Test | Why it changed | Now |
+| --- | --- | --- |
+| `test_a_program_that_skips_its_loop_with_steps_left_exports_no_first_weights` | It was an expected failure, and read an export that is no longer written | It wants exit 2 by name, and no export at all |
+| The guard on a file in `test_no_step_left.py`, and `job.first_step` in `test_first_step_in_forks.py` | They were expected failures | They pass |
+| `inherit`, in the simulator's `forks.py` | `fork` now copies the checkpoint of step 0 | Simulated forks get it too |
+
+## A reading of the last changes before 0.5.0
+
+It was independent of each of these. All were only read.
+
+| Change | Verdict |
+| --- | --- |
+| No new thread and no new descriptor, in `test_feed.py` | Stricter about leaks, since one that ends no longer hides one that begins. It would no longer notice a feed that closes someone else's descriptor |
+| The gate in `test_an_agent_killed_during_a_stop_does_not_resume_the_job` | As strict. It opens at step 10, and the kills come from step 15 |
+| The addresses in `test_as_launched.py` | No assertion changed |
+| The referee's swap goes by each worker's step | Sound. It excuses a pass only if the view starts before that worker's own step |
+| `test_own_wrappers.py` is deleted | As strict. Its decorator and class method get the same `assert_resumes`, in two kinds of program, behind a best loss where they had a count. New twins with a library's call inside must be refused |
+| The pipe in `test_proofs.py` | As strict. It gives the same numbers up to 255, and is again data that only a proof can find |

@@ -7,6 +7,6 @@ It missed nine of ten that were tried: among them a lambda, a bound `append`, a 
 
 **Fix.** The list is now of the harmless uses: arithmetic, a test, printing, and the writes that are judged anyway. Any other mention makes the container ordinary data, and the shrink is refused by name.
 
-**What still goes with its rank.** All that the program's own class does with a timing that it is given, and the keys of a dict in which it adds up timings.
+**What still goes with its rank.** All that [the program's own class](own-class-rows-pass-for-timings.md) does with a timing that it is given, and the keys of a dict in which it adds up timings.
 
 **Tests.** `tests/state/test_timings.py` and `tests/interface/test_sole_keepers.py`, seen to fail.

@@ -158,7 +158,7 @@ JAX's settings are compared and not restored, since arrays that depend on them a
 | --- | --- |
 | A C library's memory, with no carried data in front of the call | Impossible to see, by the tables above. It is a limit in the manual, and `test_a_c_librarys_own_memory_survives_a_resume_with_no_flag` is expected to fail |
 | A library's Python globals, or an object that is more than data, changed in each pass, or behind `step.number` or a flag in `state` | Only costly, so it stays a known issue, as in 0.4.0. The same rule would refuse each unknown call of every pass |
-| A flag whose call is wrongly taken for harmless | The source is read by names. It misses a setting of a listed package whose result is used and whose name is no setter's, a method such as `update` on an object of unknown origin, and a call that only a `break` skips. 0.4.0 stopped those |
+| A flag whose call is [wrongly taken for harmless](guarded-call-taken-for-harmless.md) | The source is read by names. It misses a setting of a listed package whose result is used and whose name is no setter's, a method such as `update` on an object of unknown origin, and a call that only a `break` skips. 0.4.0 stopped those |
 | A correct program that is refused | An unlisted library behind a counter, unless [it only gets output](output-taken-for-a-lost-effect.md), or two attributes with one name |
 
 **Tests.** `tests/state/test_lost_effects.py`, and on real processes `tests/interface/test_data_in_libraries.py`.

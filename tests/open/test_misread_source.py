@@ -39,5 +39,5 @@ def test_a_shrink_does_not_drop_the_rows_that_a_class_stores_with_a_timing(shell
     write(shell, before=LOG, loop="log.update(time.time())", after="print(len(log.rows))")
     run(shell, "--until", 6, workers=3, code=75)
     shrunk = shell.start("run", "--dir", "run", "--coordinators", 1, "--workers", 2, "train.py")
-    assert shrunk.process.wait() in (0, 2), shrunk.err
-    expect("would lose what rank 2 has in `log" in shrunk.err)
+    expect(shrunk.process.wait() != 0)
+    assert "would lose what rank 2 has in `log" in shrunk.err

@@ -38,6 +38,8 @@ class AgentOptions:
     # unless this is given, since a rank may have data of its own. Give it if any rank can compute
     # any slot, and more than once. `job.steps` always needs it. See journal/audit.md.
     audit: float | None = None
+    # It restores carried data that has no seal of this user's. It is off since the folder could
+    # then choose what runs. Give it for your own job. See journal/trusting-a-folder.md.
     trust: bool = False
     checkpoint_dir: Location | None = None
     until: int | None = None

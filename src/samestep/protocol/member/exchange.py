@@ -33,7 +33,7 @@ class Exchange:
         step: int,
         on_result: Callable[[Spec, Bytes, int], None],
     ) -> None:
-        self._port, self._plans, self._layout = port, plans, plans.layout
+        self._port, self._plans = port, plans
         self._attempt = plans.layout.view.number, step
         self._on_result: Callable[[Spec, Bytes, int], None] | None = on_result
         self._own: defaultdict[Spec, dict[Span, Bytes]] = defaultdict(dict)

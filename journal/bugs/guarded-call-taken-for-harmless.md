@@ -1,0 +1,13 @@
+# A flag is restored without its call's effect, if the source makes that call look harmless
+
+**Open.** It is what [the reader of effects](unseen-data-lost-at-resume.md#what-the-source-shows) misses. 0.4.0 saw the flag, and replayed or refused.
+
+**How it shows.** A resume restores the flag, so the call is not made again, and nothing is named as lost. If training depends on what the call did, the job exits 0 with another model.
+
+| Behind a carried flag | Why it passes |
+| --- | --- |
+| A setting of a listed package, whose result is used, as in `old = os.nice(1)` | A function with no setter's name is taken to be called for its result |
+| `update` or the like, on an object whose origin the source does not show, such as a lambda's argument | It is taken for the method of a dict or a set |
+| A call that only a `break` skips | The search does not follow a condition past a `break` |
+
+**Test.** `test_each_call_behind_a_flag_is_named_as_lost`, in `tests/open/test_misread_source.py`.
