@@ -134,4 +134,4 @@ three alternating runs of two workers on a busy machine, the median step of 4 Ki
 and 7.1 to 7.9 ms, and one of 500 keys 25 to 30 and 22 to 29 ms. Asking each array where it lies did
 slow the view of a small tensor, from 5.5 to 8.2 microseconds, so that is skipped where there is no GPU.
 
-For 0.4.0 a GPU was asked for many times, and none could be had. Ten more requests since then have failed too. So `tests/device` has still run only on the stand-in.
+For 0.4.0 a GPU was asked for many times, and none could be had. Thirteen more requests since then have failed too. So `tests/device` has still run only on the stand-in.
