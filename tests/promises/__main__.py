@@ -104,6 +104,7 @@ def parse_arguments():
     parser.add_argument("--mix", choices=workload.MIXES, default="varied", help="what a step does")
     parser.add_argument("--faults", nargs="+", choices=WEIGHTS, help="default: those of the mix")
     parser.add_argument("--dir", type=Path, help="a new folder, to keep the logs and records in")
+    parser.add_argument("--audit", type=float, help="the job's own option")
     for name, meaning in {
         "followers": "`balance`, workers that stall, and faults aimed at followers",
         "wide": "8 or 9 machines and two spares, in zones if the seed is even or leaves 1 by 4",
@@ -135,7 +136,7 @@ def main():
     options = ["--deadline", timeout, "--machine-timeout", timeout]
     options += ["--checkpoint-every", rng.choice([0.5, 3])] + ["--recover", "origin"] * args.origin
     keep_every, name_every = round(97 * PACE[args.mix]), round(43 * PACE[args.mix])
-    options += ["--keep-every", keep_every]
+    options += ["--keep-every", keep_every] + ["--audit", args.audit] * bool(args.audit)
     ballast = 3_000_000 if args.seed % 4 >= 2 and args.mix != "brief" else 0
     shape = {
         "coordinators": rng.choice([3, 3, 5]),
@@ -162,6 +163,7 @@ def main():
     cluster.program += ["--metrics"] + ["--prepare"] * args.prepare + ["--origin"] * args.origin
     cluster.program += ["--balance"] * bool(args.seed % 6 == 1 and slots and not args.calm)
     cluster.program += ["--balance", "--stall-every", rng.choice([4, 15])] * args.followers
+    cluster.program += ["--audited"] * bool(args.audit)
     kinds = [kind for kind in WEIGHTS if args.mix != "varied" or kind not in NOT_IN_VARIED]
     kinds = [kind for kind in kinds if args.followers or args.wide or kind not in ON_REQUEST]
     kinds = [kind for kind in kinds if not (args.same_size and kind in ("resize", "stop"))]

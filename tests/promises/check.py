@@ -11,7 +11,7 @@ import itertools
 import math
 import sys
 
-from . import records, reference, workload
+from . import audit_calls, records, reference, workload
 from .records import Answered, Began, Ended, Got, Joining, Read, Returning, Sent, Twin, Yielded
 
 DRIFT_STEPS = 64  # How far back a large state's passes may still be in doubt.
@@ -19,9 +19,11 @@ DRIFT_STEPS = 64  # How far back a large state's passes may still be in doubt.
 
 class History:
     def __init__(self, files):
-        self.files = files
+        joins = (e for events in files.values() for e in events if isinstance(e, Joining))
+        self.audited = any(event.spec.audited for event in joins)
+        self.files, self.audits = audit_calls.set_apart(files) if self.audited else (files, [])
         self._events = collections.defaultdict(list)
-        for who, events in files.items():
+        for who, events in self.files.items():
             for event in events:
                 self._events[type(event)].append((who, event))
         self.slots = {event.step: event.slots for _, event in self.of(Yielded)}
@@ -49,6 +51,7 @@ def check(files, *, skew_s=0.0, finished=True, calm=False, same_size=False):
         *check_replayed_passes(history, skew_s),
         *check_runs(history, skew_s),
         *check_blame(history),
+        *audit_calls.check(history, steps),
         *check_kept(history, steps),
         *check_passes(history, *specs),
         *check_metrics(history, steps),
@@ -70,8 +73,10 @@ def check_complete(history, finished):
 
 
 def check_blame(history):
+    faulty = [event.detail for _, event in history.of(records.Fault) if event.kind == "faulty"]
     for home in sorted({home for _, event in history.of(Answered) for home in event.suspects}):
-        yield "blame", f"the sound machine {home} was named as a suspect"
+        if not any(name in home.split("/") for name in faulty):
+            yield "blame", f"the sound machine {home} was named as a suspect"
 
 
 def check_against_reference(history, steps, spec):
@@ -378,7 +383,7 @@ def report(folder, **options):
         f"{len(followed)} steps in which a rank had no slot, "
         f"{len(answers)} status answers ({sum(bool(a.following) for a in answers)} with followers, "
         f"{len({a.schedule for a in answers} - {''})} schedules), "
-        f"{len(history.of(records.Fault))} faults"
+        f"{len(history.audits)} audits, {len(history.of(records.Fault))} faults"
     )
     return announce(check(files, **options))
 

@@ -27,7 +27,7 @@ WORKER = Path(__file__).with_name("pool_worker.py")
 KEEP_EVERY, NAME_EVERY = 31, 23
 IN_THE_PROGRAM = "same-record", "other-sums", "lost-piece", "second-update", "fewer-copies"
 IN_THE_PROGRAM += "own-first", "flipped-bit"
-PLANTS = *IN_THE_PROGRAM, "no-notice", "all-lost", "roll-back", "no-keepers"
+PLANTS = *IN_THE_PROGRAM, "no-notice", "all-lost", "roll-back", "no-keepers", "no-audit"
 LARGE = 83  # The scale at which the weights take 65 MiB.
 
 
@@ -39,6 +39,8 @@ def parse_arguments():
     parser.add_argument("--large", action="store_true", help="65 MiB of weights, in 8 GB of memory")
     parser.add_argument("--keepers", action="store_true", help="three ranks carry their own data")
     parser.add_argument("--unseeded", action="store_true", help="later workers build other weights")
+    parser.add_argument("--audit", type=float, help="the job's own option")
+    parser.add_argument("--faulty", action="store_true", help="with `--audit 1`: a machine errs")
     parser.add_argument("--plant", choices=PLANTS, help="a fault that the check must notice")
     parser.add_argument(
         "--only",
@@ -55,7 +57,7 @@ def draw(args, rng):
     spec = Spec(args.seed, rng.choice([13, 16, 24]), 0, ballast=1, name_every=NAME_EVERY)
     rounds = sharded and rng.random() < 0.5
     spec = msgspec.structs.replace(spec, balance=balance, copies=copies, round_sums=rounds)
-    spec = msgspec.structs.replace(spec, keepers=3 * args.keepers)
+    spec = msgspec.structs.replace(spec, keepers=3 * args.keepers, audited=bool(args.audit))
     spec = msgspec.structs.replace(spec, scale=LARGE, slots=13) if args.large else spec
     timeout = 600 if args.only == "notices" else 4
     # One coordinator, apart, is never deposed for being slow.
@@ -63,6 +65,7 @@ def draw(args, rng):
     options = ["--deadline", max(timeout, 15), "--machine-timeout", timeout]
     options += ["--checkpoint-every", rng.choice([0.3, 2, 10]), "--keep-every", KEEP_EVERY]
     options += ["--recover", "lossy"] * (args.plant == "no-keepers")
+    options += ["--audit", args.audit] * (spec.audited and args.plant != "no-audit")
     mib = (7 if balance else 9) * spec.scale * (sharded and rng.random() < 0.7)
     shape = {"least": 3, "most": rng.choice([4, 5, 6]), "zones": rng.random() < 0.5}
     return spec, timeout, shape | {"apart": apart, "options": options, "mib": mib}
@@ -84,6 +87,8 @@ def torment(pool, churn, args, rng):
         churn.storm() if turn == "storm" else churn.spell(turn)
         if time.monotonic() > deadline:
             break
+    if args.faulty:
+        churn.make_faulty()
 
 
 def roll_back(pool, churn):

@@ -9,7 +9,7 @@ import sys
 
 import numpy as np
 
-from . import check, pool_model, records
+from . import audit_calls, check, pool_model, records
 from .records import Answered, Began, Entered, Joining, Spell, Updated, Yielded, fingerprint
 
 SMOOTH = "notice", "arrival"  # Spells that may cost no retry.
@@ -25,10 +25,13 @@ def verdicts(files, *, finished=True):
     by_step = collections.defaultdict(list)
     for who, event in history.of(Updated, records.Normed, records.Loaded):
         by_step[event.step - isinstance(event, records.Loaded)].append((who, event))
+    # An attempt with a wrong slot has wrong sums. The next step shows that it was thrown away.
+    spoilt = {int(e.detail) for _, e in history.of(records.Fault) if e.kind == "wrong slot"}
     broken, steps = [], []
     for number, serial in enumerate(pool_model.run(spec, history.length)):
         steps.append(serial.step)
-        broken += check_pieces(number, serial, by_step[number], spec)
+        if number not in spoilt:
+            broken += check_pieces(number, serial, by_step[number], spec)
     return [
         *broken,
         *(check.check_complete(history, True) if finished else ()),
@@ -41,6 +44,7 @@ def verdicts(files, *, finished=True):
         *check.check_replayed_passes(history, 0),
         *check.check_passes(history, spec),
         *check.check_blame(history),
+        *audit_calls.check(history, steps),
         *check_spells(history, spec),
         *check_outside_the_state(history, steps),
     ]
@@ -161,7 +165,8 @@ def report(folder, *, finished=True):
         f"{history.length} steps by {len(history.of(Joining))} workers, at world sizes "
         f"{sorted({event.world_size for _, event in history.of(Began)})}: "
         f"{len(history.of(Updated))} updates of pieces, {len(history.of(records.Fault))} faults, "
-        f"{len(history.of(records.Loaded))} checkpoints loaded, spells {dict(spells)}"
+        f"{len(history.of(records.Loaded))} checkpoints loaded, {len(history.audits)} audits, "
+        f"spells {dict(spells)}"
     )
     return check.announce(verdicts(files, finished=finished))
 

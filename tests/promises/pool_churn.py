@@ -106,6 +106,21 @@ class Churn:
         self.settle()
         self._record(Spell(kind, began, min(len(pool.live), pool.most)))
 
+    def make_faulty(self):
+        """A working machine of a settled pool computes wrongly, until the job keeps it out."""
+        pool = self.pool
+        self._fill(pool.least + 1)
+        self.settle()
+        working = {worker["agent"] for worker in pool.latest["workers"]}
+        hosts = [a["address"].split(":")[0] for a in pool.latest["agents"] if a["id"] in working]
+        machine = self.rng.choice([m for m in pool.live if m.host.address in hosts])
+        self.note("faulty", machine)
+        machine.may_exit = {2}  # As any that is turned away.
+        (pool.folder / f"faulty-{machine.process.pid}").touch()
+        pool.wait("it to be kept out", lambda now: any(x["kept_out"] for x in now["suspects"]))
+        self._kill([machine])
+        self.settle()
+
     def _arrival(self):
         self.note("arrival", self._start())
 

@@ -64,6 +64,16 @@ def update_at(step):
     return update
 
 
+def as_computed_here(windows, step):
+    """A machine that has been made faulty gets one sign wrong in each slot."""
+    faulty = args.traps.with_name(f"faulty-{os.environ.get('LAUNCH_PID')}").exists()
+    for name, start, values in windows:
+        if faulty and name == "plain":
+            record(records.Fault("wrong slot", str(step)))
+            values[0] = -values[0]
+        yield name, start, values
+
+
 def body(step):
     record(records.Entered(step.number, step.replayed))
     seen, slots = fingerprint(weights), []
@@ -75,6 +85,7 @@ def body(step):
         record(records.Read(step.number, part.slot, ids, ids, part.seed))
         time.sleep(args.slot_s)
         windows = model.gradients(seen, step.number, part.slot, ids, spec.scale)
+        windows = as_computed_here(windows, step.number)
         part.contribute("ids", np.array(sum(ids)))
         if spec.copies:
             for name, start, values in windows:

@@ -1,6 +1,6 @@
 """Runs each kind of check side by side, with new seeds: python -m tests.promises.sweep --seed 120
 
-It takes about 43 core-minutes. Only a failed check keeps its folder.
+It takes about 65 core-minutes. Only a failed check keeps its folder.
 """
 
 import argparse
@@ -12,11 +12,16 @@ from tempfile import TemporaryDirectory
 POOLS = 12  # Seeds in a row, which are every kind of pool.
 PROGRAMS = "", "--unseeded", "--keepers", "", "--unseeded"  # By seed, in turn.
 FIXED = "", "--followers", "--replace", "--mix layers"
+AUDITS = "--audit 0.1", "--audit 1 --faulty", "--audit 0.3 --unseeded", "--audit 0.3 --keepers"
+AUDITS += ("--audit 1 --faulty",)
+AUDITED_POOLS = 6
+AUDITED_FIXED = "--audit 0.3", "--followers --audit 0.1"
 # By fault, the rule that it must break.
 PLANTS = {"same-record": "once", "other-sums": "sums", "lost-piece": "pieces"}
 PLANTS |= {"second-update": "pieces", "no-notice": "smooth", "all-lost": "no replay"}
 PLANTS |= {"fewer-copies": "copies", "roll-back": "not lost", "flipped-bit": "blame"}
 PLANTS |= {"own-first --unseeded": "first", "no-keepers --keepers": "carried"}
+PLANTS |= {"no-audit --audit 1": "audit"}
 
 
 def run(line):
@@ -52,8 +57,12 @@ def main():
         for seed in range(args.seed, args.seed + POOLS)
     ]
     lines += [
+        f"tests.promises.pool --seed {seed} --seconds {args.seconds} {AUDITS[seed % 5]}"
+        for seed in range(args.seed + POOLS, args.seed + POOLS + AUDITED_POOLS)
+    ]
+    lines += [
         f"tests.promises --seed {args.seed + n} --seconds {args.seconds // 2} {kind}"
-        for n, kind in enumerate(() if args.pools else FIXED)
+        for n, kind in enumerate(() if args.pools else FIXED + AUDITED_FIXED)
     ]
     with ThreadPoolExecutor(args.jobs) as threads:
         passed = list(threads.map(is_noticed, PLANTS) if args.plants else threads.map(holds, lines))

@@ -270,6 +270,7 @@ def main():
     parser.add_argument("--metrics", action="store_true", help="record a metric in every pass")
     parser.add_argument("--prepare", action="store_true", help="read the records by `prepare=`")
     parser.add_argument("--origin", action="store_true", help="the job has `--recover origin`")
+    parser.add_argument("--audited", action="store_true", help="the job has `--audit`")
     parser.add_argument("--stall-every", type=float, default=0, help="seconds, in each worker")
     args = parser.parse_args()
     spec = workload.Spec(
@@ -283,6 +284,7 @@ def main():
         args.metrics,
         args.prepare,
         args.origin,
+        audited=args.audited,
     )
     record = records.Recorder(args.records, "worker")
     if args.traps:

@@ -37,6 +37,7 @@ class Spec(msgspec.Struct, frozen=True):
     round_sums: bool = False
     scale: int = 1  # A factor on the lengths of a pool's flat tensors.
     keepers: int = 0  # How many of a pool's first ranks carry data of their own outside `state`.
+    audited: bool = False  # The job has `--audit`.
 
     def evaluates_after(self, step):
         return step % (300 if self.mix == "brief" else 6) == 0
