@@ -35,7 +35,7 @@ def verdicts(files, *, finished=True):
     return [
         *broken,
         *(check.check_complete(history, True) if finished else ()),
-        *check.check_against_reference(history, steps, spec),
+        *check.check_against_reference(without_results(history, spoilt), steps, spec),
         *check.check_survivors(history, spec),
         *check.check_exactly_once(history, steps),
         *check.check_repeatable(history),
@@ -85,6 +85,13 @@ def check_outside_the_state(history, steps):
         totals = [int(step.value) + event.rank for step in steps[: event.step + 1]]
         if event.value != fingerprint(totals):
             yield "carried", f"step {event.step}, {who}: rank {event.rank} has other data"
+
+
+def without_results(history, steps):
+    def counts(event):
+        return not (isinstance(event, records.Got) and event.step in steps)
+
+    return check.History({who: list(filter(counts, e)) for who, e in history.files.items()})
 
 
 def with_a_majority(history):
