@@ -4,7 +4,7 @@ A machine's place is its index in the view. The machines that follow take no par
 there it is the index among the others, the *contributors*.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from functools import cached_property
 from itertools import accumulate, chain, islice, zip_longest
 
@@ -65,6 +65,11 @@ def may_leave_one(view: View) -> bool:
 def ranks_by_place(view: View) -> list[range]:
     ends = accumulate(machine.workers for machine in view.machines)
     return [range(end - each.workers, end) for each, end in zip(view.machines, ends, strict=True)]
+
+
+def seats_of(machines: Iterable[Machine]) -> list[tuple[int, int]]:
+    """By rank, the machine's id and the local rank."""
+    return [(each.id, local_rank) for each in machines for local_rank in range(each.workers)]
 
 
 def possible_holders(view: View) -> dict[int, Machine]:

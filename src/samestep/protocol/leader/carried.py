@@ -22,6 +22,7 @@ from samestep.core.errors import Exit
 from samestep.core.messages.agents import Findings, Heartbeat, Trust
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History
+from samestep.protocol.layout import seats_of
 
 REBUILD_S = 60.0  # How much is replayed unasked. The data may well be harmless.
 
@@ -85,7 +86,7 @@ def has_lost_keeper(history: History, policy: Policy, heartbeat: Heartbeat) -> b
     if heartbeat.trust and all(heartbeat.trust):
         return False
     ranks = keepers(history, policy)
-    seats = _seats(history.view.machines if ranks and history.view else ())
+    seats = seats_of(history.view.machines if ranks and history.view else ())
     return any(
         at == heartbeat.machine.id and rank in ranks and not _has_state(heartbeat, local_rank)
         for rank, (at, local_rank) in enumerate(seats)
@@ -140,14 +141,9 @@ def _size(machines: Iterable[Machine]) -> int:
 def _staying(history: History, members: Sequence[Heartbeat]) -> set[int]:
     """The ranks whose workers live, and would keep them."""
     heard = {each.machine.id: each for each in members}
-    old = _seats(history.view.machines if history.view else ())
-    pairs = enumerate(zip(old, _seats(each.machine for each in members), strict=False))
+    old = seats_of(history.view.machines if history.view else ())
+    pairs = enumerate(zip(old, seats_of(each.machine for each in members), strict=False))
     return {rank for rank, (was, now) in pairs if was == now and _has_state(heard[now[0]], now[1])}
-
-
-def _seats(machines: Iterable[Machine]) -> list[tuple[int, int]]:
-    """For each rank, the id of its agent and its local rank."""
-    return [(each.id, local_rank) for each in machines for local_rank in range(each.workers)]
 
 
 def _has_state(heartbeat: Heartbeat, local_rank: int) -> bool:

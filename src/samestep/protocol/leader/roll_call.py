@@ -22,7 +22,7 @@ from samestep.core.messages.agents import Action, Heartbeat, ResultList, Trust, 
 from samestep.core.reduce.spec import spell
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import first_job_id
-from samestep.protocol.layout import ranks_by_place
+from samestep.protocol.layout import ranks_by_place, seats_of
 from samestep.protocol.leader import (
     carried,
     departures,
@@ -354,7 +354,7 @@ class RollCall:
             goes_on = plan.source is StateSource.LIVE and plan.start
             return self._cut_short(machines, plan.start) if goes_on else ()
         assert self._history.view is not None
-        rank, old, new = plan.survivor, _workers(self._history.view.machines), _workers(machines)
+        rank, old, new = plan.survivor, seats_of(self._history.view.machines), seats_of(machines)
         was_anothers = rank < len(old) and old[rank] != new[rank]
         return (rank,) if was_anothers or rank in self._cut_short(machines, plan.ahead) else ()
 
@@ -464,8 +464,3 @@ class RollCall:
         if not shards.are_whole(self._history, live, self._roster.heartbeats):
             reason += "; a piece of the sharded state has no copy left"
         return reason
-
-
-def _workers(machines: Iterable[Machine]) -> list[tuple[int, int]]:
-    """By rank, the machine's id and the local rank."""
-    return [(each.id, local_rank) for each in machines for local_rank in range(each.workers)]

@@ -11,6 +11,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 
+from samestep.state.outside.effects.source import last_word
 from samestep.state.outside.relative import Place, nodes_of, own_sources, place_of, scopes_in
 
 _CLOCK = re.compile(r"((process_)?time|monotonic|perf_counter)(_ns)?|default_timer|now")
@@ -118,7 +119,7 @@ def _shared(scope: ast.AST) -> Iterator[ast.expr]:
     """Each mention that may lead to a write which `_writes` does not list under that name."""
     nodes = list(nodes_of(scope))
     parents = {child: node for node in (scope, *nodes) for child in ast.iter_child_nodes(node)}
-    filled = {_last_word(_container(x)) for x, _ in _writes(scope) if _is_filled(x)}
+    filled = {last_word(_container(x)) for x, _ in _writes(scope) if _is_filled(x)}
     stored = {
         ast.unparse(x) for x in nodes if type(x) is ast.Subscript and type(x.ctx) is ast.Store
     }
@@ -138,7 +139,7 @@ def _shared(scope: ast.AST) -> Iterator[ast.expr]:
             case ast.Attribute(_, word, how), outer:  # Its value goes by the attribute's own name.
                 return type(how) is ast.Load and not {word, getattr(outer, "attr", "")} & _FILLING
             case (ast.Call(function) as call, _) | (ast.keyword(), ast.Call(function) as call):
-                if (name := _last_word(function)) in _ARITHMETIC | _MEASURING:
+                if (name := last_word(function)) in _ARITHMETIC | _MEASURING:
                     return True
                 return name in vars(builtins) and is_only_read(call, is_listed=False)
             case ast.BoolOp() | ast.IfExp() as choice, _:
@@ -172,20 +173,16 @@ def _is_timed(node: ast.expr, locate: _Locate, timed: set[Place]) -> bool:
             if not all(_is_timed(each, locate, timed) for each in inner):
                 return False
         case ast.Call(function, []):
-            return bool(_CLOCK.fullmatch(_last_word(function)))
-        case ast.Call(function, values) if _last_word(function) in _ARITHMETIC:
+            return bool(_CLOCK.fullmatch(last_word(function)))
+        case ast.Call(function, values) if last_word(function) in _ARITHMETIC:
             inner = values
     has_rows = any(isinstance(each, ast.List | ast.Tuple | ast.Dict | ast.Set) for each in inner)
     return not has_rows and any(_is_timed(each, locate, timed) for each in inner)
 
 
 def _is_new_object(node: ast.expr) -> bool:
-    name = _last_word(node.func) if type(node) is ast.Call else ""
+    name = last_word(node.func) if type(node) is ast.Call else ""
     return name[:1].isupper() or name in ("defaultdict", "deque", "dict", "list", "zeros")
-
-
-def _last_word(node: ast.expr) -> str:
-    return str(getattr(node, "attr", getattr(node, "id", "")))
 
 
 def _container(node: ast.expr) -> ast.expr:
