@@ -59,7 +59,6 @@ def test_three_sound_machines_outvote_two_faulty_ones(shell):
     expect(len(job.suspects()) == 2)
 
 
-@open_bug("printed-fork-is-too-late")
 @pytest.mark.parametrize("audit", [0, 0.01])
 def test_the_fork_after_a_failed_proof_lies_before_a_lasting_fault(shell, audit):
     before = """
@@ -72,5 +71,4 @@ def test_the_fork_after_a_failed_proof_lies_before_a_lasting_fault(shell, audit)
     halted = shell.run(*line, "train.py", code=4)
     (fork,) = re.findall(r"`samestep (fork [^`]*)`", halted.messages[-1])
     shell.run(*fork.replace("RUN", "run").replace("NEW", "fork").split())
-    assert ("to be safe, fork at 0" in halted.messages[-1]) == bool(audit)
-    expect(result(run(shell, folder="fork")) == 12)
+    assert result(run(shell, folder="fork")) == 12

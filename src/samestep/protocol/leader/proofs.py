@@ -268,10 +268,10 @@ def refuted(
     elif not causes:
         remedy += " Faulty hardware, then or now, can also cause this."
         if in_results and step < history.cursor:
-            fork = fork_command(step)
-            remedy += f" If it has spoilt the committed step, compute that anew with {fork}."
-            if (sound_at := history.audits.sound_at) is not None and sound_at < step:
-                remedy += f" A lasting fault may have begun sooner: to be safe, fork at {sound_at}."
+            sound_at = min(step, max(history.audits.sound_at or 0, history.origin))
+            remedy += f" To compute anew all that it may have spoilt, use {fork_command(sound_at)}."
+            if sound_at < step:
+                remedy += f" Fork at {step} only if `samestep replay` confirms the steps between."
     if would_lack_modes(history, step):
         remedy += (
             " Releases up to 0.2 did not save the modes of layers. If the loop changes one, "
