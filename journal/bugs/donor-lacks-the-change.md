@@ -51,5 +51,6 @@ The three open rows above are mended: [a rank whose code may make such a change 
 - A library makes it, as `np.put(seen, ...)` does, or it goes to a library's object.
 - Code makes it that the loop does not name, such as a Trainer's callback or a hook, or that it reaches by `getattr`, `super()` or a bound `append`.
 - The test depends on the rank in a way that the source does not spell: by a host's name, a file or a clock.
+- It lies behind an option that is off as the loop begins, and that a library turns on, as `parse_args(line, args)` does. So it is with `args.__init__` and `globals()`. 27 other ways to turn on or test an option were tried, and all were foreseen.
 
-`tests/open/test_late_data.py` has the first, and is expected to fail. The others are known from the code alone.
+`tests/open/test_late_data.py` has the first, and `tests/state/test_foresight.py` the last. Both are expected to fail. The others are known from the code alone.

@@ -137,3 +137,11 @@ def test_a_change_behind_an_option_that_is_off_does_not_count(program, test):  #
 def test_it_does_if_a_pass_may_turn_that_on(program, test, turn):  # noqa: F811
     program.write(OPTIONS, f"if n == 98: {turn}\nif {test}: rows.append(n)")
     assert foreseen(program, 0) == {"rows"}
+
+
+@pytest.mark.xfail(strict=True, reason="donor-lacks-the-change", raises=AssertionError)
+def test_or_if_a_library_may(program):  # noqa: F811
+    before = OPTIONS + "parser = argparse.ArgumentParser(); parser.add_argument('-k', type=int)"
+    turn = "if n == 98: parser.parse_args(['-k1'], args)"
+    program.write(before, f"{turn}\nif args.k and {LATE}: rows.append(n)")
+    assert foreseen(program, 0) == {"rows"}
