@@ -509,6 +509,7 @@ It was independent of each of these. All were only read.
 | The referee's swap goes by each worker's step | Sound. It excuses a pass only if the view starts before that worker's own step |
 | `test_own_wrappers.py` is deleted | As strict. Its decorator and class method get the same `assert_resumes`, in two kinds of program, behind a best loss where they had a count. New twins with a library's call inside must be refused |
 | The pipe in `test_proofs.py` | As strict. It gives the same numbers up to 255, and is again data that only a proof can find |
+| The fork after a failed proof | Stricter. The printed command itself must now give the right model, with audits and without |
 
 ## The fork after a failed proof
 

@@ -10,6 +10,7 @@ from samestep.core.errors import Exit
 from samestep.protocol.leader.cover import Cover
 from samestep.protocol.leader.lateness import Lateness
 from samestep.protocol.leader.roster import Roster
+from tests.open.expected import expect, open_bug
 
 from .departures import give_notice
 from .job import Home, Job
@@ -167,3 +168,21 @@ def test_a_checkpoint_does_not_wait_for_a_follower_that_keeps_up(begin):
         comes_to(job, due + 7)
     if max(history.checkpoints) < due:
         raise LookupError("no checkpoint was made in seven steps")
+
+
+@pytest.mark.parametrize(
+    "lead_moves", [False, pytest.param(True, marks=open_bug("leaving-leader-retries-a-step"))]
+)
+def test_a_leaver_ends_the_step_that_it_has_begun(lead_moves):
+    policy = Policy(5, 2, deadline_s=20, machine_timeout_s=1, pool=True)
+    sizes = {"workers": [1] * 5, "steps": 1000, "slots": 10}
+    with in_blocks():
+        job = Job(World(0), coordinators=3, policy=policy, compute_s=2, **sizes)
+        history = job.referee.history
+        comes_to(job, 8)
+        leave(job, job.agents()[-1], 1000)
+        comes_to(job, 9)
+        if lead_moves:
+            job.ledger.leaders()[0].node.outbid(0)
+        assert job.world.run(100, lambda: len(history.view.machines) == 4)
+    expect(history.view.start > 9)
