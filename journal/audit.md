@@ -66,6 +66,11 @@ turned on and off every five steps in a copy of the source, it added 2.0% and 0.
 On an idle 32-core host, at 37d23d3e, three pairs in turn gave these steps a second, without and with the default: 24.55 and 24.18, 24.39 and 23.69, 25.21 and 24.71. That is 1.5% to 2.9%, of which repeats took 0.75%.
 With `--shard --steps 300` they gave 5.30 and 5.45, 5.16 and 5.30, 4.92 and 5.24.
 
+The repeat was rebuilt after that. At ffe12462 three more pairs met a busy host: 25.18 and 20.74, 25.31 and 25.14, 24.89 and 23.79. The second had almost no waiting for cores, and the others had much.
+Repeats took 0.64% to 0.72% of each run.
+
+Jobs without audits took turns at 2589f077 and 37d23d3e, three times. The median step of 64 MiB from 8 workers was 17.4 ms in both (16.1 to 19.1, and 17.3 to 18.5). That of 4 KiB was 4.6 ms (4.5 to 5.4) and 5.0 (4.5 to 5.1).
+
 ## Steps until detection
 
 Four machines had 32 slots under `balance`, at the default. From step 30, one of them changed the last bit of one element in a random quarter of its calls. In four runs on a busy host it was named 4, 8, 31 and 38 steps after the first

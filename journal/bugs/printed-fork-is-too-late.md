@@ -8,7 +8,8 @@ The job exits 4, and prints a fork at the first step of its replay. That fork ex
 **Cause.** A trial replays from the newest checkpoint, so the first step that it finds wrong need not be the first that is. It makes no finding, and so no review goes further back.
 With audits, the message also named a safe step. Without them it did not say that earlier steps may be wrong.
 
-**Fix.** The printed fork is at the last step that audits vouch for, and with none at the job's first. That can give up much sound work, so the message also says how a replay can justify a later one.
+**Fix.** The printed fork is at the last step that audits vouch for, and with none at the job's first. That can give up much sound work.
+The message at first offered a later fork if `samestep replay` confirmed the steps between. An independent test got a wrong model that way, since a replay may begin at a spoilt checkpoint.
 A finding against the witness, and a review of its slots, would find the exact step. That was not built.
 
 **Test.** `test_the_fork_after_a_failed_proof_lies_before_a_lasting_fault`, in `tests/open/test_faulty_hardware.py`, with audits and without.

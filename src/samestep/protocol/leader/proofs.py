@@ -270,8 +270,6 @@ def refuted(
         if in_results and step < history.cursor:
             sound_at = min(step, max(history.audits.sound_at or 0, history.origin))
             remedy += f" To compute anew all that it may have spoilt, use {fork_command(sound_at)}."
-            if sound_at < step:
-                remedy += f" Fork at {step} only if `samestep replay` confirms the steps between."
     if would_lack_modes(history, step):
         remedy += (
             " Releases up to 0.2 did not save the modes of layers. If the loop changes one, "
