@@ -1,5 +1,6 @@
 """What a notice and the loss of all machines cost a pool."""
 
+from functools import partial
 from unittest.mock import patch
 
 import pytest
@@ -10,12 +11,13 @@ from samestep.core.errors import Exit
 from samestep.protocol.leader.cover import Cover
 from samestep.protocol.leader.lateness import Lateness
 from samestep.protocol.leader.roster import Roster
-from tests.open.expected import expect, open_bug
 
+from . import roles
 from .departures import give_notice
 from .job import Home, Job
 from .shards import ShardedJob, with_pieces
 from .stores import in_blocks
+from .test_long_pass_stories import slow_passes
 from .world import World
 
 
@@ -170,19 +172,48 @@ def test_a_checkpoint_does_not_wait_for_a_follower_that_keeps_up(begin):
         raise LookupError("no checkpoint was made in seven steps")
 
 
-@pytest.mark.parametrize(
-    "lead_moves", [False, pytest.param(True, marks=open_bug("leaving-leader-retries-a-step"))]
-)
-def test_a_leaver_ends_the_step_that_it_has_begun(lead_moves):
+def job_with_a_leaver_in_step_9():
     policy = Policy(5, 2, deadline_s=20, machine_timeout_s=1, pool=True)
     sizes = {"workers": [1] * 5, "steps": 1000, "slots": 10}
+    job = Job(World(0), coordinators=3, policy=policy, compute_s=2, **sizes)
+    comes_to(job, 8)
+    leave(job, job.agents()[-1], 1000)
+    comes_to(job, 9)
+    return job
+
+
+@pytest.mark.parametrize("lead_moves", [False, True])
+def test_a_leaver_ends_the_step_that_it_has_begun(lead_moves):
     with in_blocks():
-        job = Job(World(0), coordinators=3, policy=policy, compute_s=2, **sizes)
+        job = job_with_a_leaver_in_step_9()
         history = job.referee.history
-        comes_to(job, 8)
-        leave(job, job.agents()[-1], 1000)
-        comes_to(job, 9)
         if lead_moves:
             job.ledger.leaders()[0].node.outbid(0)
         assert job.world.run(100, lambda: len(history.view.machines) == 4)
-    expect(history.view.start > 9)
+    assert history.view.start > 9
+    assert "left with notice" in history.view.reason
+
+
+def test_a_leaders_heir_keeps_a_leaver_that_is_still_in_its_pass(monkeypatch):
+    with in_blocks():
+        job = job_with_a_leaver_in_step_9()
+        history, leaver = job.referee.history, job.agents()[-1]
+        slow_passes(monkeypatch, lambda worker: 5 * (worker in leaver.local_workers.values()))
+        comes_to(job, 10)
+        job.world.run(0.2)  # Its pass has begun.
+        monkeypatch.setattr(roles, "Leader", partial(roles.Leader, is_heir=True))
+        job.ledger.leaders()[0].node.outbid(0)
+        assert job.world.run(100, lambda: "new leader" in history.view.reason)
+        assert (history.view.start, len(history.view.machines)) == (10, 5)
+        assert leaver.member.context.local_workers.all[0].in_pass
+        assert job.world.run(100, lambda: len(history.view.machines) == 4)
+
+
+def test_a_new_leader_drops_a_leaver_that_would_not_see_the_steps_end():
+    with in_blocks():
+        job = job_with_a_leaver_in_step_9()
+        history, leaver = job.referee.history, job.agents()[-1]
+        leaver.member.take_notice(2)
+        job.ledger.leaders()[0].node.outbid(0)
+        assert job.world.run(100, lambda: "new leader" in history.view.reason)
+        assert (history.view.start, len(history.view.machines)) == (9, 4)

@@ -103,6 +103,18 @@ def outlasts_notice(term: Term, step_s: float, elapsed_s: float) -> bool:
     return left_s < max(step_s - elapsed_s, 0.0) + after_s
 
 
+def may_end_step(term: Term, answers: list[Heartbeat]) -> bool:
+    """Whether a new leader's first view keeps the leavers, so that the step's work is kept.
+
+    If a member has failed too, the others begin the step again in any case.
+    """
+    roster = term.roster
+    if term.saved_for or len(answers) < len(term.members) or any(x.trouble for x in answers):
+        return False
+    have_state = all(x.holds is not None for x in answers if x.machine.id in roster.going)
+    return have_state and not outlasts_notice(term, roster.step_s, 0.0)
+
+
 def release(term: Term, step: int, *, is_short: bool = False) -> None:
     """Sends away those that have nothing left to hand over. Call with no entry on its way.
 

@@ -72,7 +72,7 @@ class Leader:
         self.newcomers = Newcomers(self.term)
         self._cover = Cover(history, self.term.roster)
         reason = "a new leader took over" if self.term.members else ""
-        end = EndOfView(reason, planned=is_heir)
+        end = EndOfView(reason, planned=is_heir, is_takeover=True)
         self._phase: RollCall | Running = RollCall(self.term, self._cover, end)
         self._appended_at: float | None = None  # Set while an entry is on its way to a majority.
         self._queued: list[Resize | Evaluation] = []

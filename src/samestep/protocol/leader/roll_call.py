@@ -54,6 +54,7 @@ class EndOfView(NamedTuple):
     late: tuple[int, ...] = ()  # The ids of machines that are to follow in the next view.
     leaving: tuple[int, ...] = ()  # The ids of slow machines, whose places go to spares.
     has_notice: bool = False  # Those machines are not slow but going, so it cannot be put off.
+    is_takeover: bool = False  # The leader is new, and the members may be within a step.
 
 
 class RollCall:
@@ -133,6 +134,8 @@ class RollCall:
         resize |= self._history.suspects.compares_states and 0 < len(old) < wanted
         departures.review(self._term)
         roster.going.difference_update(self._end.late)  # They follow until the step has ended.
+        if self._takes_over_step and departures.may_end_step(self._term, self._answers):
+            roster.going = set()
         if self._term.stop_requested and (view := self._stop_without_unstarted()):
             return view
         roster.unstarted |= unstarted.to_leave_out(self._term, self._answers)
@@ -427,6 +430,12 @@ class RollCall:
             self._roster.keep_slow()
             self._end = EndOfView(reason, planned=not any(each.trouble for each in answers))
         return True
+
+    @property
+    def _takes_over_step(self) -> bool:
+        """A leader that failed may have been waiting for a leaver's pass, so that wait goes on."""
+        passes = any(x.loop.passing for x in self._answers if x.machine.id in self._roster.going)
+        return self._end.is_takeover and (self._end.planned or not passes)
 
     @property
     def _answers(self) -> list[Heartbeat]:
