@@ -514,3 +514,7 @@ It was independent of each of these. All were only read.
 ## The fork after a failed proof
 
 `test_the_fork_after_a_failed_proof_lies_before_a_lasting_fault` was an expected failure, and now passes. It no longer looks for a second, safe step in the message, since the printed command has that one.
+
+## A leaver and a new leader
+
+`test_a_leaver_ends_the_step_that_it_has_begun` was an expected failure when the lead moves, and now passes. It also requires that the view without the leaver gives the notice as its reason.
