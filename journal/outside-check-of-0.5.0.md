@@ -68,3 +68,6 @@ Seeds were chosen before their results. Five checks ran at once on nine cores of
 
 Both failures have [one cause](bugs/leaving-leader-retries-a-step.md), and neither job had audits. The machine with notice had the leader, whose heir left it out in the middle of a step. That lost 0.2 s and 0.4 s.
 The large pools met only storms, so they say nothing of `smooth`.
+
+11a86050 mends that. There, pools 913504 and 913506 hold, and in each a new leader took over during a notice.
+Of `sweep --seed 1024600`, with six checks at once, 23 hold and none failed. The last, `--seed 1024601 --followers`, was ended near its finish to free the host, and has no verdict. No large pool ran on that commit.
