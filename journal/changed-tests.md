@@ -518,3 +518,10 @@ It was independent of each of these. All were only read.
 ## A leaver and a new leader
 
 `test_a_leaver_ends_the_step_that_it_has_begun` was an expected failure when the lead moves, and now passes. It also requires that the view without the leaver gives the notice as its reason.
+
+## The leaver's story, and programs in pytest's process
+
+| Change | Verdict |
+| --- | --- |
+| `test_a_leaver_ends_the_step_that_it_has_begun` | Stricter, by an independent reading: the same story, and one more assertion |
+| Other tests no longer count as the source of a program that runs in pytest's process | No assertion has changed. It has had no second reading |

@@ -51,3 +51,9 @@ But all ten values were wrong alike, and the test failed at once with the new re
 
 So CI now installs the versions in `.ci/versions.txt`, and a commit has one verdict. Pinning wandb alone would have left about 150 other packages free to do the same.
 The price is that CI no longer notices a release that breaks users. `make test` still takes the newest, and so does `VERSIONS= .ci/run`, which is the way to renew the list.
+
+## Tests that read all tests
+
+The quick tests came to take 9,325 s of their workers' time on a busy host, nine tenths of it in seven files of `tests/state`. The gate then kept the long tests waiting, and we first blamed other load.
+Stacks of the busy workers showed the cause. Those tests run a program in pytest's own process, where every imported test counts as the program's source, and the rule for timings read all of it for each run.
+A fixture now hides the other tests. A real worker reads its source only once.

@@ -21,6 +21,8 @@ import pytest
 from samestep.client import Target
 from samestep.core.errors import SamestepError
 from samestep.launcher.local import reserve_port
+from samestep.state.outside import relative, timings
+from samestep.state.outside.foresight import writes
 
 PATIENCE_S = 120  # Only a hang takes this long.
 
@@ -155,6 +157,24 @@ def common_folder(tmp_path_factory, pytestconfig):
 @pytest.fixture(scope="session", autouse=True)
 def _no_notes_in_the_real_home(common_folder):
     os.environ["XDG_STATE_HOME"] = str(common_folder / "state")
+
+
+@pytest.fixture(autouse=True)
+def _other_tests_are_no_part_of_a_program(request):
+    """Or each program that runs in this process would have the whole suite's source read."""
+
+    def own_sources():
+        root = request.config.rootpath
+        return {
+            file: text
+            for file, text in relative.own_sources().items()
+            if Path(file) == request.path or not Path(file).is_relative_to(root)
+        }
+
+    with pytest.MonkeyPatch.context() as patch:
+        for module in timings, writes:
+            patch.setattr(module, "own_sources", own_sources)
+        yield
 
 
 @pytest.fixture(scope="session")
