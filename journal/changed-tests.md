@@ -525,3 +525,10 @@ It was independent of each of these. All were only read.
 | --- | --- |
 | `test_a_leaver_ends_the_step_that_it_has_begun` | Stricter, by an independent reading: the same story, and one more assertion |
 | Other tests no longer count as the source of a program that runs in pytest's process | No assertion has changed. It has had no second reading |
+
+## A step that was saved twice
+
+`test_promises_hold_under_random_faults[5-brief]` broke its rule `kept` once. One machine had saved step 3000. A later run replayed that step on another machine and saved it under another digest, which released
+the first file. A fault then emptied the second machine, and the first deleted its released file. The check had counted that file as a surviving copy, since it went by steps. The ledger and the views show this order of events.
+
+It now takes a checkpoint for destroyed when the last copy of the file that the ledger names is. A first version went by the files' ages. An independent reading found that looser, and proposed this one. Its faults, seeds and limits are unchanged. No committed step was lost, and a fork rebuilds that state.

@@ -315,9 +315,10 @@ def check_runs(history, skew_s):
 
 def check_kept(history, steps):
     """A checkpoint that must be kept may be missing only if a fault destroyed its last copy."""
-    destroyed = {event.step for _, event in history.of(records.Destroyed)}
+    destroyed = {(event.step, event.digest) for _, event in history.of(records.Destroyed)}
     for _, event in history.of(records.Loaded):
-        if event.step > len(steps) or (event.state is None and event.step in destroyed):
+        is_excused = event.state is None and (event.step, event.digest) in destroyed
+        if event.step > len(steps) or is_excused:
             continue
         if event.state != (expected := steps[event.step - 1].state_after):
             yield "kept", f"{event.label}, of step {event.step}, is {event.state}, not {expected}"

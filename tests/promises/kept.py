@@ -8,6 +8,7 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 import samestep
+from samestep.storage.run_files import RunFiles
 
 from .observer import SAMESTEP
 from .records import Listed, Loaded, Recorder, fingerprint
@@ -48,4 +49,7 @@ def record(records, run, steps, keep_every, name_every):
                 Loaded(f"load_state({which!r})", step, fingerprint(samestep.load_state(run, which)))
             )
         except samestep.DataError as error:
-            recorder(Loaded(f"load_state({which!r}), which said {error}", step, None))
+            # A replay may have saved the step again, which releases its first file.
+            named = RunFiles(run).history().checkpoints.get(step)
+            label = f"load_state({which!r}), which said {error}"
+            recorder(Loaded(label, step, None, named and named.digest))

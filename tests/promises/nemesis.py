@@ -153,18 +153,19 @@ class Nemesis:
                 path.unlink()  # Its older copies are links to it.
                 path.write_bytes(content[:-100] + bytes(100))
                 self._torn.add((path, path.stat().st_mtime_ns))
-        for step in held - self._checkpoints(self.cluster.agents):
-            self._record(Destroyed(step))
+        for step, digest in held - self._checkpoints(self.cluster.agents):
+            self._record(Destroyed(step, digest))
         return f"{agent} (disk {harm})"
 
     def _checkpoints(self, agents):
-        """The steps of which these agents have a sound copy."""
-        steps = set()
+        """The step and digest of each file of which these agents have a sound copy."""
+        files = set()
         for path in [p for agent in agents for p in agent.folder.rglob("step-*.safetensors")]:
             with contextlib.suppress(FileNotFoundError):  # A live agent has just pruned it.
                 if (path, path.stat().st_mtime_ns) not in self._torn:
-                    steps.add(int(path.name.split("-")[1]))
-        return steps
+                    _, step, digest = path.name.partition(".")[0].split("-")
+                    files.add((int(step), int(digest, 16)))
+        return files
 
     def _damage(self, node):
         harm, age = self.rng.choice(["emptied", "old", "old", "corrupt"]), self.rng.random()

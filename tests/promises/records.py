@@ -176,12 +176,14 @@ class Loaded(Event):
     label: str
     step: int
     state: str | None  # None if it could not be loaded.
+    digest: int | None = None  # Of the file that the ledger names, if that was missing.
 
 
 class Destroyed(Event):
-    """A fault destroyed the last copy of the checkpoint of this step."""
+    """A fault destroyed the last copy of this file of a checkpoint."""
 
     step: int
+    digest: int | None = None
 
 
 class Fault(Event):
