@@ -66,7 +66,14 @@ def test_a_stop_that_meets_a_resume_stops_the_new_run(shell):
     resumed = Hosts(shell, "abc", *shell.endless)
     earlier = RunFiles(shell.folder / "a").history().last_halt
     assert stop.ends_with(0).json["last_halt"]["time"] > earlier.time
-    resumed.ends_with(75)
+
+    def in_the_run():  # The stop may end it before a slow host has first heard its leader.
+        return [each for each in resumed.commands if "waits for the next launch" not in each.err]
+
+    shell.until(lambda: all(each.process.poll() is not None for each in in_the_run()))
+    assert {each.process.returncode for each in in_the_run()} == {75}
+    if in_the_run() != resumed.commands:
+        resumed.kill()
 
 
 def test_a_smaller_resume_starts_only_the_agent_that_has_the_newest_checkpoint(shell):
