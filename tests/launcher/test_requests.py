@@ -72,6 +72,7 @@ def test_a_stop_that_meets_a_resume_stops_the_new_run(shell):
 
     shell.until(lambda: all(each.process.poll() is not None for each in in_the_run()))
     assert {each.process.returncode for each in in_the_run()} == {75}
+    assert {each.process.poll() for each in resumed.commands} <= {None, 75}
     if in_the_run() != resumed.commands:
         resumed.kill()
 
