@@ -3,8 +3,8 @@
 ## Where it stands
 
 **No fix is on main yet.** The source is that of 0.5.0, so all 178 known cases are open, as are six new ones.
-Fixes for several causes are written. None has been through the whole CI or an independent test, so they wait in
-[`unfinished/`](unfinished), as patches for `git am -3`. Apply `base.patch` first. The others have not been tried together.
+Fixes for several causes are written. None has passed the whole CI or had an independent test, so they wait in
+[`unfinished/`](unfinished), as patches for `git am -3`. Apply `base.patch` first. `trainer`, `seats`, `carried` and `vouch` merged with no conflict, and `ci.txt` has what CI had said of that merge when it was last read.
 Delete each when it lands.
 
 | Patch | Holds | Last known state |
