@@ -33,7 +33,7 @@ def train(
     model: nn.Module,
     optimizer: Optimizer,
     loss: LossFunction,
-    clip: float | None = None,
+    clip: float | Callable[[], float | None] | None = None,
     *,
     # A machine then holds only its part of the optimizer's state. It is off because owners run each
     # update twice, and clipping and bfloat16 get other bits. Turn it on when that state does not
@@ -50,7 +50,8 @@ def train(
     `clip_grad_norm_(model.parameters(), clip)`, if `clip` is given, and `optimizer.step()`. But a
     machine's workers hold one copy of the optimizer's state, and share the update.
     The gradients are gone by then, and a loop that uses one is stopped.
-    `step.metrics["grad_norm"]` is their norm before clipping.
+    `step.metrics["grad_norm"]` is their norm before clipping. If the loop changes the clip, pass a
+    function that returns it.
 
     With `shard`, the optimizer's state is cut into pieces that each lie on `copies` machines, and
     a bfloat16 model has float32 master weights there. The norm is then that of `samestep.Sharded`,
@@ -64,7 +65,11 @@ def train(
         )
     if round_sums and not shard:
         raise UsageError("round_sums needs shard=True")
-    limit = _limit(clip)
+
+    def limit() -> float | None:
+        return _limit(clip() if callable(clip) else clip)
+
+    limit()
     if any(scaler.is_enabled() for scaler in Inventory(model, body.state).scalers):
         raise UsageError("a GradScaler must make the update itself, so use `backward`, not `train`")
     sharing, applied = Sharing(session()), AppliedGradients(optimizer)
@@ -72,7 +77,7 @@ def train(
 
     def update(step: Step, outcome: PendingUpdate) -> AbstractContextManager[None]:
         nonlocal is_first
-        norm = Update(sharing, outcome, optimizer, limit).run(step.number, is_first=is_first)
+        norm = Update(sharing, outcome, optimizer, limit()).run(step.number, is_first=is_first)
         step.metrics[GRAD_NORM] = norm
         is_first = False
         return applied.hidden(outcome.trained, outcome.inventory.model_parameters)

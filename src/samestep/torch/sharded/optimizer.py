@@ -5,7 +5,7 @@ gradient as in any job.
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from functools import partial
 from typing import Any
@@ -37,7 +37,7 @@ class ShardedOptimizer:
         model: nn.Module,
         optimizer: Optimizer,
         state: State,
-        clip: float | None,
+        clip: Callable[[], float | None],
         copies: int,
         *,
         round_sums: bool = False,
@@ -110,7 +110,8 @@ class ShardedOptimizer:
         others = [each for each in in_model if each in outcome.used and each not in self.names]
         norms = map(norm_of, means.in_turn(others))
         self._norm = math.hypot(self.sharded.norm(step) / means.weight, *norms)
-        self._factor = 1.0 if self._clip is None else min(self._clip / (self._norm + 1e-6), 1.0)
+        limit = self._clip()
+        self._factor = 1.0 if limit is None else min(limit / (self._norm + 1e-6), 1.0)
         update = PieceUpdate(self._optimizer, self.names)
         self.sharded.update(step, partial(update.apply, weight=means.weight, factor=self._factor))
 
