@@ -1,6 +1,7 @@
 """What a disk, its rollback guard and the shared folder keep of a changed set of coordinators."""
 
 import os
+import shutil
 import sqlite3
 from contextlib import closing
 
@@ -10,7 +11,7 @@ from samestep.core.errors import UsageError
 from samestep.core.seats import Seats
 from samestep.protocol.consensus import Outline, Position, Write
 from samestep.storage import tenancy
-from samestep.storage.ledger import DATABASE, CorruptLedger, Ledger, forget_seats, read_log
+from samestep.storage.ledger import DATABASE, CorruptLedger, Ledger, read_log
 from samestep.storage.rollback_guard import RollbackGuard, remove_note
 from samestep.storage.tenancy import Tenancy, tenants
 
@@ -35,11 +36,17 @@ def reopened(folder):
         return ledger.promised, ledger.seats, ledger.outline.proposal
 
 
-def test_a_set_and_a_proposal_outlive_a_restart_until_they_are_forgotten(tmp_path):
+def test_a_set_and_a_proposal_outlive_a_restart(tmp_path):
     written(tmp_path)
     assert reopened(tmp_path) == (4, SECOND, THIRD)
-    forget_seats(tmp_path, 3)
-    assert reopened(tmp_path) == (4, None, None)
+
+
+def test_a_copy_that_was_made_with_hard_links_goes_its_own_way(tmp_path):
+    written(original := tmp_path / "original")
+    copy = shutil.copytree(original, tmp_path / "copy", copy_function=os.link)
+    with closing(Ledger(original, coordinators=3)) as ledger:
+        ledger.write([Write(9, ledger.outline, True, seats=SECOND)])
+    assert (reopened(copy)[0], reopened(original)[0]) == (4, 9)
 
 
 @pytest.mark.parametrize("harm", ["UPDATE seats SET value = x'92c0c0'", "DROP TABLE seats"])

@@ -478,7 +478,7 @@ class Coordinator:
                 if leader is not None:
                     leader.vote(message)
             case Heartbeat():
-                if link not in self._callers and self.replica.seats.number:
+                if link not in self._callers and self.replica.has_news:
                     link.send(self.replica.seats)
                 self.agents[message.machine.id], self._callers[link] = link, message.machine.id
                 if leader is not None:
@@ -496,14 +496,15 @@ class Coordinator:
                     self._evaluations.ask(message, self.now(), leader.term.roster.policy.deadline_s)
             case StatusRequest(serial) if serial == AT_THE_END:
                 self._watchers.listeners.add(link)
-                if self.replica.seats.number and not self._is_of_next_launch(message):
+                if self.replica.has_news and not self._is_of_next_launch(message):
                     link.send(self.replica.seats)
             case StatusRequest() if self._is_of_next_launch(message):
                 self._put_off(link, message)
             case StatusRequest():
                 leads = bool(leader or self._copy)
                 seats, absent = self.replica.seats, self._seating.absent if leads else ()
-                link.send(Presence(message.serial, self._own_status(), seats, leads, absent))
+                own, holding = self._own_status(), self.replica.holding
+                link.send(Presence(message.serial, own, seats, leads, absent, holding=holding))
                 if message.with_report:
                     self.replica.confirm(partial(self._watchers.add, link, message))
             case PageRequest(start):

@@ -14,7 +14,7 @@ from random import SystemRandom
 
 from samestep.core.errors import DataError, UsageError
 from samestep.core.launches import Launch
-from samestep.core.seats import Seats
+from samestep.core.seats import Holding, Seats
 from samestep.protocol.consensus import TICK_S, Lead, Listener, Message, Node, Write
 from samestep.protocol.consensus.messages import Heritage
 from samestep.storage.ledger import CorruptLedger, Ledger
@@ -51,7 +51,7 @@ class Replica:
             )
         self._loop, self._me, self._folder, self._secret = loop, me, folder, secret
         self._listener, self._hello = listener, (lambda: launch) if launch else None
-        self._closed = False
+        self._list, self._closed = coordinators, False
         self._sealed: set[Link] | None = None
         self._heard_at = loop.time()
         self._waited: tuple[str | None, int] = (None, 0)
@@ -91,6 +91,15 @@ class Replica:
     @property
     def seats(self) -> Seats:
         return self._node.peers.seats
+
+    @property
+    def holding(self) -> Holding:
+        return self._node.holding
+
+    @property
+    def has_news(self) -> bool:
+        """Whether its set is in force, and is more than a caller's list may say."""
+        return self.holding.seats == self.seats
 
     @property
     def voters(self) -> set[str]:
@@ -194,7 +203,8 @@ class Replica:
         self._disk = _Disk(self._me, self._folder, seats, report, self._busy_poll)
         self._node = node = Node(
             me=self._me,
-            coordinators=seats.first,
+            coordinators=self._list,
+            seats=self._disk.seats,
             found=self._disk.found,
             disk=self._disk,
             host=self,
@@ -264,8 +274,7 @@ class _Disk:
         busy_poll: BusyPoll,
     ) -> None:
         self._ledger = ledger = Ledger(folder, coordinators=len(seats.first))
-        if ledger.seats and ledger.seats.succeeds(seats):
-            seats = ledger.seats
+        self.seats = seats = ledger.holding.start_among(seats)
         self.settled = ledger.settled
         position = ledger.outline.position
         try:
@@ -275,8 +284,8 @@ class _Disk:
         except OSError as error:
             ledger.close()
             raise DataError(f"{address} needs a few KB in a writable /dev/shm: {error}") from error
-        changed = seats if seats.number else None
-        self.found = Write(ledger.promised, ledger.outline, self._guard.vouches, None, changed)
+        stored = seats if seats.number else ledger.seats
+        self.found = Write(ledger.promised, ledger.outline, self._guard.vouches, None, stored)
         self._report, self._busy_poll = report, busy_poll
         self._queue: SimpleQueue[Write | None] = SimpleQueue()
         self._closing = threading.Event()

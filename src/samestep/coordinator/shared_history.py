@@ -79,10 +79,13 @@ class SharedFolder:
         self._tenancies: dict[Location, Tenancy] = {}
         self._agents: set[int] = set()  # Those of the run's last view.
         self._has_progressed = False  # Whether this run has taken the job further.
-        if given is not None:
-            self.tenancy(given).lock_soon()
+        # Until then it takes no lock, since its list of coordinators may be nobody's.
+        self._has_had_leader = False
 
     def learned(self, index: int, entry: Entry, history: History) -> None:
+        if self._given is not None and not self._has_had_leader:
+            self.tenancy(self._given).lock_soon()
+        self._has_had_leader = True
         if isinstance(entry, Run):
             self.idle_tokens.add(entry.token)
             self._has_progressed = False
@@ -139,7 +142,8 @@ class SharedFolder:
         self._seats, (now, before, *_) = seats, seats.lists
         for tenancy in list(self._tenancies.values()):
             tenancy.rename(before, now)
-            tenancy.lock_soon()
+            if self._has_had_leader:
+                tenancy.lock_soon()
 
     def close(self) -> None:
         for tenancy in self._tenancies.values():

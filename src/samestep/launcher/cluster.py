@@ -8,7 +8,6 @@ import asyncio
 import logging
 import signal
 import time
-from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
@@ -26,6 +25,7 @@ from samestep.core.errors import (
 )
 from samestep.core.launches import Launch
 from samestep.core.messages.status import SPENT, Status
+from samestep.core.seats import Seats
 from samestep.launcher import other_job
 from samestep.launcher.commands import Commands
 from samestep.launcher.handover import hand_over, heritages, leave_former_coordinators, note_company
@@ -39,8 +39,9 @@ from samestep.launcher.outdated import retire_outdated_ledgers
 from samestep.launcher.progress import Progress
 from samestep.launcher.renumber import note_new_name, renumber
 from samestep.launcher.run_folder import RunFolder
-from samestep.launcher.seating import Seating, begin_with, in_order, noted_seats
+from samestep.launcher.seating import Seating, in_order, outset_of
 from samestep.launcher.supervisor import RunResult, Service, Supervisor
+from samestep.protocol.choice_of_seats import Outset
 from samestep.protocol.succession import host_in
 from samestep.storage.archive import Archive
 from samestep.storage.run_files import Note
@@ -55,6 +56,8 @@ _POLL_S = 0.5
 SHARED_S = 10.0  # A shared folder that is silent for so long has hung.
 _LOOK_S = 5.0  # Between two looks at the shared history, while no leader answers.
 _PING_S = 5.0  # Between two questions of a host with no coordinator, to see if there is a leader.
+_LAST_LOOK_S = 1.0  # For other seats, before a start is refused.
+_OTHER_SEATS = RunResult(Exit.UNAVAILABLE, "the job has other coordinators")
 
 
 def run_one_machine(
@@ -79,7 +82,6 @@ def run_one_machine(
     # job cannot change, does not depend on the number of hosts.
     listed = [f"{names[number % len(names)]}:{port + number}" for number in range(coordinators)]
     home = RunFolder(folder)
-    addresses = in_order(seats := noted_seats(home, listed, names))
     given = str(locate(options.checkpoint_dir)) if options.checkpoint_dir else ""
     shared, remembered = home.choose_shared(options.checkpoint_dir)
     options = replace(options, checkpoint_dir=shared)
@@ -87,9 +89,8 @@ def run_one_machine(
         options=options,
         folder=home.path,
         secret_file=secret_file and secret_file.absolute(),
-        addresses=addresses,
-        coordinators=[at for at, each in enumerate(addresses) if host_in(each) == names[place]],
-        seats=seats if seats.number else None,
+        addresses=listed,
+        coordinators=[],
         host=names[place],
         launch=Launch.of(job_name, options.command, given),
         machines=len(names) - spares,
@@ -97,7 +98,26 @@ def run_one_machine(
         crew=len(names),
         remembered=remembered,
     )
-    supervisor = OneMachine(commands, place, names)
+    outset = outset_of(home, listed, names, place)
+    seats, attends = outset.choose(), False
+    while True:
+        addresses = in_order(seats)
+        places = [at for at, each in enumerate(addresses) if host_in(each) == names[place]]
+        among = None if seats.is_plain else seats
+        supervisor = OneMachine(
+            replace(commands, addresses=addresses, coordinators=places, seats=among), place, outset
+        )
+        supervisor.seating.attends = attends = attends or bool(places)
+        end = _serve(supervisor, home, names)
+        if end is not _OTHER_SEATS:
+            return end
+        seats = supervisor.next_seats
+
+
+def _serve(supervisor: "OneMachine", home: RunFolder, names: list[str]) -> RunResult:
+    """Makes this host's folder ready for one set of coordinators, and runs its share."""
+    commands = supervisor.commands
+    place, shared = commands.host_number, commands.options.checkpoint_dir
     # With the same coordinators, nothing here needs the shared folder. They check it themselves.
     is_same = not home.folders_of("coordinator") or home.note().elected == commands.addresses
     if not asyncio.run(answers(shared, SHARED_S if is_same else None)):
@@ -121,7 +141,6 @@ def run_one_machine(
         retire_outdated_ledgers(home, shared, has_new_company=not is_same)
         leave_former_coordinators(home, names[place], commands.addresses, shared)
         renumber(home, names, place=place, coordinators=commands.coordinators)
-        begin_with(home, seats, names[place], names)
         if commands.coordinators:
             found = heritages(home, commands.coordinators, commands.addresses, shared)
             supervisor.commands = replace(commands, heritages=found)
@@ -156,9 +175,9 @@ class OneMachine(Supervisor):
 
     LEAVES_ALONE = True
 
-    def __init__(self, commands: Commands, place: int, hosts: Sequence[str] = ()) -> None:
+    def __init__(self, commands: Commands, place: int, outset: Outset | None = None) -> None:
         super().__init__(commands, fresh=False)
-        self.seating = Seating(self, commands.host, hosts)
+        self.seating = Seating(self, commands.host, outset)
         self._place = place
         self.missed_end = False  # Whether it has learned of the job's end, but not from a leader.
         self._looking: asyncio.Future[Halt | None] | None = None
@@ -201,6 +220,21 @@ class OneMachine(Supervisor):
 
     async def know_leader(self) -> None:
         await self.seating.know_leader(self.client)
+        await self._unless_ended()
+
+    async def look_around(self) -> None:
+        await self.seating.look_around(self.client, _LAST_LOOK_S)
+        await self._unless_ended()
+
+    async def _unless_ended(self) -> None:
+        if self._end.done():
+            await asyncio.Future()  # The end cancels this.
+
+    def start_over(self, seats: Seats) -> None:
+        """Call before any agent has started. The folder is then made ready for those seats."""
+        assert not self._has_started
+        self.next_seats = seats
+        self.finish(_OTHER_SEATS)
 
     def meet_leader(self, first: Status | None) -> None:
         self.commands = commands = replace(self.commands, heritages={})
@@ -209,6 +243,8 @@ class OneMachine(Supervisor):
         if first is not None and not self.seating.attends:
             hand_over(home, commands.addresses, first, commands.options.checkpoint_dir)
         super().meet_leader(first)
+        if not commands.options.pool:
+            self.seating.note()
 
     def ensure_agents(self, machines: int) -> None:
         if not self._has_started:

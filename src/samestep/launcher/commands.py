@@ -23,7 +23,7 @@ class Commands:
     coordinators: Sequence[int]  # The indexes in `addresses` of those on this machine.
     machines: int
     crew: int  # How many agents the launchers start on all machines together.
-    seats: Seats | None = None  # Those of `addresses`, if some have been replaced.
+    seats: Seats | None = None  # Those of `addresses`, unless it is plain.
     host: str = ""  # This machine's name, if it may take a seat.
     launch: Launch | None = None  # None under `run`, whose addresses no other job can have.
     run: int = 0  # The run's number, once the launcher knows it.

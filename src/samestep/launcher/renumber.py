@@ -11,6 +11,7 @@ from contextlib import suppress
 from itertools import count
 from pathlib import Path
 
+from samestep.launcher.run_folder import RunFolder
 from samestep.protocol.history import History
 from samestep.storage.claims import FolderClaim
 from samestep.storage.ledger import CorruptLedger, most_advanced_log
@@ -22,28 +23,41 @@ from samestep.transport.tcp import split_address
 _HOST_FILE = "samestep.host"
 
 
-def note_new_name(home: RunFiles, hosts: list[str], place: int) -> None:
-    """Marks the folders as this host's, if they are all one machine's from an earlier run.
+def former_name(home: RunFiles, hosts: list[str], place: int) -> str:
+    """This host's last name, if the folders are all one machine's, and that had another.
 
     That machine may now have any name. But if every ledger is here and its name is still in the
     list, it may instead have been joined by others that share its --dir.
     """
+    folders = _own_folders(home)
+    names, ledgers = {host_of(each, []) for each in folders}, set(folders) & set(home.ledgers())
+    if not home.note().launched:  # `run` may have used the folder since, and marks nothing.
+        names.discard(None)
+    if len(names) != 1 or (name := names.pop()) is None or name == hosts[place]:
+        return ""
+    may_be_shared = name in hosts and 0 < len(home.note().coordinators) <= len(ledgers)
+    is_free = not (may_be_shared or any(map(is_locked, folders)))
+    return name if is_free and any(map(_job_of, folders)) else ""
+
+
+def note_new_name(home: RunFolder, hosts: list[str], place: int) -> None:
+    """Marks the folders as this host's, if it has a `former_name`."""
+    folders = _own_folders(home)
+    if name := former_name(home, hosts, place):
+        home.note_former_name(name)
+        for folder in folders:
+            mark_host(folder, hosts[place])
+    elif len(marks := {host_of(x, []) for x in folders} - {None}) == 1 and not home.note().launched:
+        for folder in folders:
+            mark_host(folder, str(*marks))
+
+
+def _own_folders(home: RunFiles) -> list[Path]:
     folders = [*home.folders_of("coordinator"), *home.folders_of("agent")]
     if len({split_address(address)[0] for address in home.note().elected}) > 1:
         # Had those hosts shared this --dir, each would have marked a ledger. The rest were copied.
-        folders = [each for each in folders if host_of(each, []) is not None]
-    elif len(marks := {host_of(each, []) for each in folders} - {None}) == 1:
-        # `run` has used that machine's folder since, and marks nothing that it adds.
-        for folder in folders:
-            if host_of(folder, []) is None and not home.note().launched:
-                write_durably(folder / _HOST_FILE, str(*marks).encode())
-    names, ledgers = {host_of(each, []) for each in folders}, set(folders) & set(home.ledgers())
-    if len(names) != 1 or (name := names.pop()) in (None, hosts[place]):
-        return
-    may_be_shared = name in hosts and 0 < len(home.note().coordinators) <= len(ledgers)
-    if not (may_be_shared or any(map(is_locked, folders))) and any(map(_job_of, folders)):
-        for folder in folders:
-            write_durably(folder / _HOST_FILE, hosts[place].encode())
+        return [each for each in folders if host_of(each, []) is not None]
+    return folders
 
 
 def renumber(home: RunFiles, hosts: list[str], *, place: int, coordinators: Sequence[int]) -> None:

@@ -141,7 +141,12 @@ class RunFolder(RunFiles):
         self._write(msgspec.structs.replace(self.note(), successors=successors, launched=False))
 
     def note_seats(self, seats: Seats | None, hosts: int) -> None:
-        self._write(msgspec.structs.replace(self.note(), seats=seats, hosts=hosts))
+        """Call once a leader has answered."""
+        self._write(msgspec.structs.replace(self.note(), seats=seats, hosts=hosts, former_name=""))
+
+    def note_former_name(self, name: str) -> None:
+        if not (note := self.note()).former_name:
+            self._write(msgspec.structs.replace(note, former_name=name))
 
     def follow_seats(self, now: list[str], secret_file: str | None, *, is_current: bool) -> None:
         """Records that a running job has these coordinators, and if it has left those here."""
@@ -158,7 +163,7 @@ class RunFolder(RunFiles):
         note.inode, note.successors = self.path.stat().st_ino, old.successors
         note.ended_with = old.ended_with
         if note.launched:
-            note.seats, note.hosts = old.seats, old.hosts
+            note.seats, note.hosts, note.former_name = old.seats, old.hosts, old.former_name
         self._write(note)
 
     def note_end(self, entries: int) -> None:

@@ -1,13 +1,13 @@
 """A launcher's part in replacing coordinators: it runs those that the job seats on its host.
 
 It offers its host to the leader, starts a spare when it is summoned, and ends a coordinator that
-has lost its seat. Its folder notes the present set, for commands and for the next launch.
+has lost its seat. Its folder notes the present set, so that commands know whom to call.
 """
 
 import asyncio
 import logging
 import time
-from collections.abc import Sequence
+from collections.abc import Collection
 from contextlib import closing, suppress
 from dataclasses import replace
 from itertools import cycle, islice
@@ -19,17 +19,18 @@ from samestep.core.entries import digest_of
 from samestep.core.errors import DataError, UsageError
 from samestep.core.messages.seats import Offer, Summons
 from samestep.core.messages.status import Presence
-from samestep.core.seats import Seats
+from samestep.core.seats import Holding, Seats
 from samestep.launcher.handover import note_company
-from samestep.launcher.renumber import host_of, mark_host
+from samestep.launcher.renumber import former_name, host_of, mark_host
 from samestep.launcher.run_folder import RunFolder
+from samestep.protocol.choice_of_seats import Outset, ports_of
 from samestep.protocol.succession import host_in, moved_to
-from samestep.storage.ledger import forget_seats
+from samestep.storage.ledger import read_log
 from samestep.system.lock import is_locked
 from samestep.transport.tcp import split_address
 
 if TYPE_CHECKING:
-    from samestep.launcher.supervisor import Supervisor
+    from samestep.launcher.cluster import OneMachine
 
 log = logging.getLogger(__name__)
 
@@ -37,6 +38,7 @@ _REVIEW_S = 0.1
 _OFFERS_A_SECOND = 200  # From all hosts together.
 _SUMMONS_S = 10.0  # A spare is ended if it has had no summons for so long.
 _SEARCH_S = 3.0
+_UNLED_S = 2.0  # An election takes less, so a host that waits longer looks for other seats.
 _SEARCHED_HOSTS = 8  # At a time.
 
 
@@ -45,33 +47,27 @@ def in_order(seats: Seats) -> list[str]:
     return sorted(seats.addresses, key=lambda address: split_address(address)[1])
 
 
-def noted_seats(home: RunFolder, listed: list[str], hosts: list[str]) -> Seats:
-    """The coordinators with which a launch begins: the job's last, or else those `listed`."""
-    seats, first = (note := home.note()).seats, Seats.of(listed)
-    if not (seats and seats.number) or _ports(seats) != _ports(first):
-        return first
-    are_there = set(map(host_in, seats.addresses)) <= set(hosts)
-    # A host that was launched in a dead one's place has a seat, and is in no list but its own.
-    is_same_command = seats.first == first.first and note.hosts == digest_of(hosts)
-    return seats if are_there or is_same_command else first
-
-
-def begin_with(home: RunFolder, seats: Seats, host: str, hosts: list[str]) -> None:
-    """Call before a coordinator starts, which would otherwise go on with the set on its disk."""
-    if (last := home.note().seats) and last.number and not seats.number:
-        for folder in home.folders_of("coordinator"):
-            with suppress(DataError, UsageError):  # Its coordinator will say what is wrong.
-                if host_of(folder, []) == host:
-                    forget_seats(folder, len(last.first))
-    if last:
-        home.note_seats(seats if seats.number else None, digest_of(hosts))
+def outset_of(home: RunFolder, listed: list[str], hosts: list[str], place: int) -> Outset:
+    """It only reads. The noted set counts as an empty ledger's would, so any other overrules it."""
+    note = home.note()
+    holdings = [Holding(note.seats)]
+    for folder in home.folders_of("coordinator"):
+        with suppress(DataError, OSError):  # Its coordinator will say what is wrong.
+            holdings.append(read_log(folder).holding)
+    name = ""
+    if hosts[place] in map(host_in, listed) and any(each.seats for each in holdings):
+        name = note.former_name or former_name(home, hosts, place)
+    is_same = note.hosts == digest_of(hosts)
+    return Outset(Seats.of(listed), hosts, holdings, is_same, "" if name == hosts[place] else name)
 
 
 class Seating:
-    """`hosts` are those among which it looks for coordinators, if it has lost track of them."""
+    """A pool's machine has no `outset`, since its shared folder names the coordinators."""
 
-    def __init__(self, supervisor: "Supervisor", host: str, hosts: Sequence[str] = ()) -> None:
-        self._supervisor, self._host, self._hosts = supervisor, host, list(hosts)
+    def __init__(self, supervisor: "OneMachine", host: str, outset: Outset | None = None) -> None:
+        self._supervisor, self._host, self._outset = supervisor, host, outset
+        self._hosts = list(outset.hosts if outset else ())
+        self._unasked = cycle(self._hosts)
         commands = supervisor.commands
         self._home, self._listed = RunFolder(commands.folder), Seats.of(commands.addresses)
         self._seats = commands.seats or self._listed
@@ -95,6 +91,7 @@ class Seating:
     async def know_leader(self, client: Client) -> None:
         """A host that has only fallen silent counts as dead after a while, so this may wait."""
         give_up = time.monotonic() + self._offer_now().lasts_s
+        self._choose(client, client.words.values())
         while client.stranger and (word := client.leaders_word) and time.monotonic() < give_up:
             if self._is_in_place_of_dead_hosts(word):
                 client.call(word.seats)
@@ -149,24 +146,38 @@ class Seating:
 
     def _enter(self, seats: Seats) -> None:
         supervisor, addresses, before = self._supervisor, in_order(seats), self._seats
-        if not seats.succeeds(before):
+        is_same = addresses == in_order(before) and not (seats.number or before.number)
+        if self._outset and not (is_same or supervisor.commands.run):
+            return supervisor.start_over(seats)
+        if not (is_same or seats.succeeds(before)) or (
+            before.number and seats.epoch > before.epoch
+        ):
             supervisor.keep_coordinators(())  # They were started with a list that is nobody's.
         places = [at for at, address in enumerate(addresses) if host_in(address) == self._host]
         self._seats, self._offered = seats, (None, -inf)
         self._summoned = {x: at for x, at in self._summoned.items() if x not in addresses}
-        supervisor.commands = commands = replace(
-            supervisor.commands, addresses=addresses, coordinators=places, seats=seats, heritages={}
+        supervisor.commands = replace(
+            supervisor.commands, addresses=addresses, coordinators=places, seats=seats
         )
         if set(addresses).isdisjoint(before.addresses):  # Its agent has lost track of them too.
             supervisor.restart_agents()
+        self.note()
+
+    def note(self) -> None:
+        """Records the present set in this host's folder."""
+        commands, seats = self._supervisor.commands, self._seats
+        places, addresses = commands.coordinators, commands.addresses
         with suppress(OSError, DataError, UsageError):  # The next launch then asks the others.
-            self._home.note_seats(seats, digest_of(self._hosts))
-            if places and not self.attends:
-                self._home.attend()
-                self.attends = True
-            if self.attends:
-                secret = str(commands.secret_file) if commands.secret_file else None
-                self._home.follow_seats(addresses, secret, is_current=self._is_current(addresses))
+            if commands.run or not self._outset:
+                moved = (seats, digest_of(self._hosts)) if seats.number else (None, 0)
+                self._home.note_seats(*moved)
+                if places and not self.attends:
+                    self._home.attend()
+                    self.attends = True
+                if self.attends:
+                    secret = str(commands.secret_file) if commands.secret_file else None
+                    is_current = self._is_current(addresses)
+                    self._home.follow_seats(addresses, secret, is_current=is_current)
             if commands.run:
                 note_company(self._home, places, addresses)
 
@@ -185,30 +196,48 @@ class Seating:
         if seats.is_related(self._seats) or self._supervisor.commands.run:
             return False
         displaced = set(seats.first) - set(self._listed.first)
-        return _ports(seats) == _ports(self._listed) and displaced <= set(leader.absent)
+        return ports_of(seats) == ports_of(self._listed) and displaced <= set(leader.absent)
 
     async def _search(self, client: Client) -> None:
         """The seats may all have moved while this host was away."""
-        hosts = cycle(self._hosts)
         while True:
-            await asyncio.sleep(_SEARCH_S)
-            if time.monotonic() < (client.unled_since or inf) + _SEARCH_S:
-                continue
-            some = set(islice(hosts, _SEARCHED_HOSTS))
-            addresses = {moved_to(host, each) for host in some for each in self._seats.first}
-            addresses -= set(self._seats.addresses)
-            secret, launch = self._supervisor.secret, self._supervisor.commands.launch
-            with closing(Client(sorted(addresses), secret, launch=launch)) as scout:
-                await scout.is_led(_SEARCH_S)
-            for word in (each for each in scout.words.values() if not each.other_job):
-                # One that does not lead may be left over from before this run's set was formed.
-                is_later = word.seats.succeeds(client.seats)
-                is_trusted = word.leads or not self._supervisor.commands.run
-                if (is_later and is_trusted) or (
-                    word.leads and self._is_in_place_of_dead_hosts(word)
-                ):
-                    client.call(word.seats)
+            await asyncio.sleep(self._every_s)
+            if self._outset and time.monotonic() > (client.unled_since or inf) + _UNLED_S:
+                await self.look_around(client, _SEARCH_S)
 
+    async def look_around(self, client: Client, patience_s: float) -> None:
+        """Asks the first hosts, those with seats and a few others what their ledgers say."""
+        if self._outset is None:
+            return
+        listed, commands = self._outset.listed.first, self._supervisor.commands
+        hosts = {*islice(self._unasked, _SEARCHED_HOSTS), *map(host_in, listed)}
+        hosts.update(map(host_in, self._seats.addresses))
+        addresses = sorted(moved_to(host, each) for host in hosts for each in listed)
+        secret, new_host = self._supervisor.secret, client.new_host
+        with closing(Client(addresses, secret, new_host=new_host, launch=commands.launch)) as scout:
+            await scout.is_led(patience_s)
+        words = [word for word in scout.words.values() if word.holding]
+        self._choose(client, words)
+        for word in (each for each in words if each.leads):
+            is_later = bool(commands.run) and word.seats.succeeds(client.seats)
+            if is_later or self._is_in_place_of_dead_hosts(word):
+                client.call(word.seats)
+        self.review(client)
+        # Hosts whose disks are empty learn of their seats from a coordinator, even one with none.
+        is_unknown = words and not any(x.leads or x.seats == self._seats for x in words)
+        if is_unknown and self._seats.number and not (commands.run or commands.coordinators):
+            for address in listed if client.seats == self._seats else ():
+                self._hear(Summons(address))
 
-def _ports(seats: Seats) -> list[int]:
-    return sorted(split_address(address)[1] for address in seats.first)
+    def _choose(self, client: Client, words: Collection[Presence]) -> None:
+        """Once it has met a leader, a host only follows that one's successors."""
+        if self._outset is None or self._supervisor.commands.run:
+            return
+        led = [word.seats for word in words if word.leads and word.holding]
+        if own := [seats for seats in led if seats.lists[0] == client.seats.lists[0]]:
+            chosen = max(own, key=lambda seats: seats.order)
+        else:
+            self._outset.hear(client.seats, words)
+            chosen = self._outset.choose(words)
+        if chosen != client.seats:
+            client.call(chosen)

@@ -182,6 +182,9 @@ class Supervisor(ABC):
     async def know_leader(self) -> None:  # noqa: B027
         """Called after each status, before a leader with other coordinators is refused."""
 
+    async def look_around(self) -> None:  # noqa: B027
+        """Called before the start is refused. It does not return if it finds other seats."""
+
     def keep_coordinators(self, places: Collection[int]) -> None:
         """Starts those of these that do not run here, and ends all others."""
         for service in self._coordinators:
@@ -347,6 +350,7 @@ class Supervisor(ABC):
             except NoLeader as error:
                 refusals = [each.waiting_for for each in error.coordinators if each.refuses]
                 if refusals and not self._saw_leader:
+                    await self.look_around()
                     self.finish(RunResult(Exit.USAGE, refusals[0]))
                 else:
                     self._progress.wait(str(error))

@@ -38,8 +38,9 @@ def coordinators_to_start(home: Path, addresses: Sequence[str]) -> Sequence[int]
             return everyone
         for place, ledger in ledgers.items():
             held = ledger.promised, ledger.outline.position
+            seats = ledger.holding.start_among(Seats.of(addresses))
             guard = RollbackGuard(
-                addresses[place], Seats.of(addresses), folders[place], ledger.database_id, *held
+                addresses[place], seats, folders[place], ledger.database_id, *held
             )
             stack.enter_context(closing(guard)).write(*held)
     for error in filter(None, errors):

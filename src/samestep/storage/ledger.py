@@ -22,11 +22,11 @@ import msgspec
 from xxhash import xxh3_64_intdigest
 
 from samestep.core.errors import DataError, UsageError, trying_to
-from samestep.core.seats import Seats
+from samestep.core.seats import Holding, Seats
 from samestep.protocol.consensus import Block, Outline, Position, Write
 from samestep.protocol.consensus.lineage import digests_of, diverged, most_advanced, settled_digests
 from samestep.protocol.consensus.messages import Ending
-from samestep.system.atomic import sync_name
+from samestep.system.atomic import replacing, sync_name
 from samestep.system.lock import lock_folder
 from samestep.system.trusted_files import open_no_link, refuse_links
 
@@ -92,6 +92,7 @@ class Ledger:
             folder, f"{folder} is in use by another coordinator; give each one a folder of its own"
         )
         try:
+            _part_from_copies(self._path)
             try:
                 self._open(coordinators)
             except DataError as error:
@@ -111,6 +112,10 @@ class Ledger:
     @property
     def promised(self) -> int:
         return self._head.promised
+
+    @property
+    def holding(self) -> Holding:
+        return Holding(self.seats, max(self.outline.length - 1, 0))
 
     def write(self, writes: Sequence[Write]) -> None:
         """Apply the writes in one synced transaction. If that fails, it may be tried again."""
@@ -213,6 +218,19 @@ class Ledger:
         return _checksum(value)
 
 
+def _part_from_copies(path: Path) -> None:
+    """SQLite writes in place, which would also change a copy that was made with hard links."""
+    log, index = Path(f"{path}-wal"), Path(f"{path}-shm")
+    refuse_links(path, log, index)
+    with trying_to(f"part {path} from its hard links"):
+        for each in (x for x in (index, log, path) if x.exists() and x.stat().st_nlink > 1):
+            if each == index:
+                each.unlink()
+            else:
+                with replacing(each) as draft:
+                    shutil.copy(each, draft)
+
+
 @contextmanager
 def _unlockable_by_readers(path: Path) -> Iterator[None]:
     """Open the database within this, so that no user who may only read it can hold up a write.
@@ -250,14 +268,6 @@ def retire(folder: Path) -> Path:
         os.close(lock)
 
 
-def forget_seats(folder: Path, coordinators: int) -> None:
-    """Lets a ledger that is not in use begin anew with the list that it is given."""
-    if read_log(folder).seats:
-        with closing(Ledger(folder, coordinators=coordinators)) as ledger:
-            outline = msgspec.structs.replace(ledger.outline, proposal=None)
-            ledger.write([Write(ledger.promised, outline, False)])
-
-
 def _set_aside(folder: Path, prefix: str) -> Path:
     aside = Path(tempfile.mkdtemp(prefix=prefix, dir=folder))
     # The database goes first: SQLite discards a log that it finds beside an empty one.
@@ -275,6 +285,10 @@ class StoredLog:
     payloads: Iterator[bytes]
     database_id: bytes = b""
     seats: Seats | None = None
+
+    @property
+    def holding(self) -> Holding:
+        return Holding(self.seats, max(self.position.length - 1, 0))
 
 
 def read_log(folder: Path) -> StoredLog:

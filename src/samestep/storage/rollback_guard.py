@@ -41,8 +41,10 @@ def _make_folder() -> bool:
 
 
 def _company(seats: Seats, number: int) -> int:
-    """Names the set of this number among those that began with the same list."""
-    return xxh3_64_intdigest(",".join(seats.first).encode(), number)
+    """Names the set of this number among those that have led to `seats`."""
+    origin = (seats.epoch, seats.line if number else 0)
+    names = (*seats.first, *map(str, origin if any(origin) else ()))
+    return xxh3_64_intdigest(",".join(names).encode(), number)
 
 
 def note_path(address: str) -> Path:

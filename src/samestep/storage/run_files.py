@@ -51,6 +51,7 @@ class Note(msgspec.Struct):
     ended_with: int = 0  # How many entries the leader had when it last told this host of a halt.
     seats: Seats | None = None  # The coordinators that `launch` last knew, if some were replaced,
     hosts: int = 0  # and a digest of the --hosts that it had.
+    former_name: str = ""  # This machine's when it last met a leader, if it now has another.
 
     def with_paths(self, convert: Callable[[str], str]) -> "Note":
         paths = {key: getattr(self, key) for key in ("secret_file", "checkpoint_dir", "home")}

@@ -11,7 +11,7 @@ from samestep.core.entries import Record
 from samestep.core.errors import Exit
 from samestep.core.launches import Launch
 from samestep.core.os_text import storable
-from samestep.core.seats import Seats
+from samestep.core.seats import Holding, Seats
 
 State = Literal["waiting", "running", "replaying", "finished", "stopped", "failed", "interrupted"]
 
@@ -159,6 +159,7 @@ class Presence(Record, frozen=True, tag=True):
     leads: bool = False  # It may be too busy with the shared folder to report.
     absent: tuple[str, ...] = ()  # From a leader: those of the first list whose hosts are gone.
     other_job: Launch | None = None  # Its own launch, if that is not the asker's.
+    holding: Holding | None = None  # None if the asker is to learn nothing of its job.
 
 
 class Report(Record, frozen=True, tag=True):

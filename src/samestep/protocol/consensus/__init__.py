@@ -1,6 +1,6 @@
 """Agreement on the ledger, even when a minority of disks come back empty or old.
 
-`docs/ledger.md` lists the eleven rules, and comments here cite them by number.
+`docs/ledger.md` lists the twelve rules, and comments here cite them by number.
 
     messages      what coordinators send each other
     log           one coordinator's copy, and the order in which it reaches the disk
@@ -9,7 +9,7 @@
     peers         who can be heard, and whether an election could be won
     election      the candidate (rules 2 to 4)
     replication   the leader and the follower (rules 5 and 6)
-    node          one coordinator: its role, its seat (rules 10 and 11), and what is reported
+    node          one coordinator: its role, its seat (rules 10 to 12), and what is reported
 """
 
 from samestep.protocol.consensus.log import LogDisk, Write

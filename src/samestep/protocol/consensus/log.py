@@ -28,7 +28,7 @@ class Write(Struct, frozen=True):
     outline: Outline
     voter: bool  # If so, the rollback guard is updated after the sync (rule 7).
     block: Block | None = None
-    seats: Seats | None = None  # None while they are those that it was started with.
+    seats: Seats | None = None  # The last set that was in force, unless it is plain.
 
 
 class LogDisk(Protocol):
@@ -51,11 +51,11 @@ def fill_block(payloads: Iterable[bytes]) -> list[bytes]:
 
 
 class Log:
-    def __init__(self, disk: LogDisk, found: Write) -> None:
+    def __init__(self, disk: LogDisk, found: Write, among: Seats | None = None) -> None:
         self.promised = found.promised
         self.outline = found.outline
         self.voter = found.voter
-        self.seats = found.seats
+        self.seats, self._among = found.seats, among or found.seats
         self.durable = found
         self.unsynced: deque[Write] = deque()
         # How much of which other log is on hand. It lets a copy outlive a change of term.
@@ -68,8 +68,12 @@ class Log:
         self._write(None)
 
     def enter(self, seats: Seats, *, keeps_vote: bool) -> None:
-        """Rule 11. Each later promise reaches the disk together with these seats."""
-        self.seats, self.voter = seats, self.voter and keeps_vote
+        """Rule 11. Each later promise reaches the disk together with these seats.
+
+        But a new epoch may yet be refused, so it is stored only with a leader's log (rule 12).
+        """
+        self._among, self.voter = seats, self.voter and keeps_vote
+        self.seats = seats if seats.number else self.seats
         self._write(None)
 
     def stage(self, target: Outline, block: Block) -> None:
@@ -81,7 +85,7 @@ class Log:
         """Rule 5: raise the promise, become this log and become a voter, in one transaction."""
         self.promised = outline.term
         self.outline = outline
-        self.voter = True
+        self.voter, self.seats = True, self._among
         self.staged = (outline, 0)
         self._write(block)
 

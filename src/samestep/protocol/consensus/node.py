@@ -12,7 +12,7 @@ from collections.abc import Callable, Collection, Sequence
 from random import Random
 from typing import NamedTuple, Protocol
 
-from samestep.core.seats import Seats
+from samestep.core.seats import Holding, Seats
 from samestep.protocol.consensus.election import Candidate, promise_of
 from samestep.protocol.consensus.heritage import is_minority, shortfall
 from samestep.protocol.consensus.lineage import Lineage
@@ -85,11 +85,17 @@ class Node:
         settled: Sequence[int],
         learned: int = 0,
         heritage: Heritage | None = None,
+        seats: Seats | None = None,
     ) -> None:
-        """`settled` has the digests of the first 0, 1, 2, ... entries that rule 8 is to compare."""
+        """`settled` has the digests of the first 0, 1, 2, ... entries that rule 8 is to compare.
+
+        It starts among `seats`, or else those that it has `found`, or else its `coordinators`.
+        """
+        seats = seats or found.seats or Seats.of(coordinators)
+        self._list = tuple(sorted(coordinators))
         self.lineage = Lineage(me, settled)
-        self.log = Log(disk, found)
-        self.peers = Peers(me, found.seats or Seats.of(coordinators))
+        self.log = Log(disk, found, None if seats.is_plain else seats)
+        self.peers = Peers(me, seats)
         self.boot = random.getrandbits(63)
         self.role: Candidate | LogLeader | LogFollower | None = None
         self.learned = learned
@@ -242,7 +248,7 @@ class Node:
             case Stored() if isinstance(role, LogLeader):
                 role.acknowledge(message)
             case PeerStatus():
-                if self._is_news(message.seats):
+                if self._is_news(message):
                     self._enter(message.seats)
                 self.peers.hear(message)
                 self._review()
@@ -351,16 +357,32 @@ class Node:
 
     # Changing seats.
 
-    def _is_news(self, seats: Seats) -> bool:
-        """A voter that has gone on past the first change is of a job that began anew since."""
-        own = self.peers.seats
-        is_past = seats.first != own.first or self.lineage.length > seats.first_length
-        return seats.succeeds(own) and not (self.log.voter and not own.number and is_past)
+    @property
+    def holding(self) -> Holding:
+        return Holding(self.log.seats, self.lineage.length)
+
+    def _is_news(self, status: PeerStatus) -> bool:
+        """Rules 11 and 12: whether to enter a peer's set."""
+        seats, own, stored = status.seats, self.peers.seats, self.log.seats
+        if seats == own:
+            return False
+        is_past = bool(seats.number) and self.lineage.length > seats.first_length
+        if seats.epoch > own.epoch:
+            is_serving = bool(own.number and (self.log.voter or self.learned))
+            return self._list in seats.lists and not (is_serving or is_past)
+        if seats.epoch == own.epoch:
+            is_other = is_past or (self.log.voter and seats.first != own.first)
+            return seats.succeeds(own) and bool(own.number or not is_other)
+        # An epoch that has had no leader yields to the set that it was to replace, if that goes on.
+        goes_on = seats == stored and bool(seats.number and status.voter and status.leader)
+        return self._list in seats.lists and (
+            goes_on or bool(stored and self.holding.leads_to(seats))
+        )
 
     def _enter(self, seats: Seats) -> None:
         """Rule 11. With a new boot id, it is in no roster of an earlier set."""
         was_reporting = isinstance(self.role, LogLeader) and self.role.proposal == seats
-        self.log.enter(seats, keeps_vote=self.peers.seats.number in seats.tenure(self._me))
+        self.log.enter(seats, keeps_vote=seats.keeps_seat(self._me, self.peers.seats))
         self.boot = self._random.getrandbits(63)
         self.peers = self.peers.among(seats)
         self.role = self._promise = self._announced = None
