@@ -78,15 +78,19 @@ class Coordinator(Process):
         self.node = Node(
             me=self.address,
             coordinators=self.first_list(),
-            found=Write(host.head.promised, host.head.outline, voter, seats=host.head.seats),
             disk=self,
             host=self,
             listener=self,
             random=Random(self.world.random.getrandbits(64)),
             settled=self.settled(),
+            **self.found(voter),
         )
         self._tick_s = TICK_S * self.world.random.uniform(0.9, 1.1)
         self.after(0, self._tick)
+
+    def found(self, voter):
+        head = self.host.head
+        return {"found": Write(head.promised, head.outline, voter, seats=head.seats)}
 
     def first_list(self):
         return self.ledger.addresses

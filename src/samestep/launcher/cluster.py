@@ -109,7 +109,7 @@ def run_one_machine(
         )
         supervisor.seating.attends = attends = attends or bool(places)
         end = _serve(supervisor, home, names)
-        if end is not _OTHER_SEATS:
+        if end.reason != _OTHER_SEATS.reason:
             return end
         seats = supervisor.next_seats
 

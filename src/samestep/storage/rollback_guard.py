@@ -22,7 +22,7 @@ from samestep.system.trusted_files import open_no_link
 
 log = logging.getLogger(__name__)
 
-# The `_company`, the database's id, the promise and the position: one small write, which no kill
+# The `company_of`, the database's id, the promise and the position: one small write, which no kill
 # can tear. The path of the ledger's folder follows it.
 _NOTE = struct.Struct("<Q16sQQQ")
 
@@ -40,7 +40,7 @@ def _make_folder() -> bool:
     return False
 
 
-def _company(seats: Seats, number: int) -> int:
+def company_of(seats: Seats, number: int) -> int:
     """Names the set of this number among those that have led to `seats`."""
     origin = (seats.epoch, seats.line if number else 0)
     names = (*seats.first, *map(str, origin if any(origin) else ()))
@@ -86,7 +86,7 @@ class RollbackGuard:
             company, noted_id, noted_promise, *noted = _NOTE.unpack_from(path.read_bytes())
             self.vouches = (
                 noted_id == database_id
-                and any(company == _company(seats, each) for each in seats.tenure(address))
+                and any(company == company_of(seats, each) for each in seats.tenure(address))
                 and promised >= noted_promise
                 and position >= Position(*noted)
             )
@@ -100,7 +100,7 @@ class RollbackGuard:
 
     def write(self, promised: int, position: Position) -> None:
         if self._file is not None:
-            company = _company(self.seats, self.seats.number)
+            company = company_of(self.seats, self.seats.number)
             note = _NOTE.pack(company, self._database_id, promised, *position)
             os.pwrite(self._file, note, 0)
 

@@ -1,0 +1,232 @@
+"""A ledger is launched again and again, on any hosts and in any order, while its seats move.
+
+Hosts keep their disks, and one at a time may come back with an old or an empty one. The launchers
+choose their seats as the real ones do. There is no shared folder, so nothing may ever be lost.
+"""
+
+from samestep.core.messages.status import CoordinatorStatus, Presence
+from samestep.core.seats import Holding, Seats
+from samestep.protocol.choice_of_seats import Outset
+from samestep.protocol.consensus import Write
+from samestep.protocol.consensus.lineage import settled_digests
+from samestep.protocol.consensus.messages import Heritage
+from samestep.protocol.succession import host_in, moved_to
+from samestep.storage.rollback_guard import company_of
+
+from .ledger import Coordinator, Host, Ledger
+from .world import Process, require
+
+
+class Machine(Host):
+    """Its one ledger follows it to whichever seat it has."""
+
+    def __init__(self, name):
+        super().__init__(name)
+        self.name, self.among, self.noted_company = name, None, None
+        self.note, self.mark = None, ""  # As in `run.json` and `samestep.coordinators`.
+
+    @property
+    def holding(self):
+        return Holding(self.head.seats, max(self.head.outline.length - 1, 0))
+
+    def back_up(self):
+        self.backups.append((self.database_id, self.head, dict(self.rows), self.note, self.mark))
+
+    def damage(self, random):
+        blank = Machine(self.name)
+        blank.database_id = random.getrandbits(32)
+        blank.back_up()
+        *ledger, rows, self.note, self.mark = random.choice(blank.backups + self.backups[-1:])
+        (self.database_id, self.head), self.rows = ledger, dict(rows)
+
+    def guard_vouches(self):
+        companies = (company_of(self.among, each) for each in self.among.tenure(self.address))
+        return super().guard_vouches() and self.noted_company in companies
+
+
+class Launched(Coordinator):
+    def __init__(self, job, machine, given):
+        self._given, self._expected = given, None
+        machine.among = machine.holding.start_among(given)
+        super().__init__(job, machine)
+
+    def first_list(self):
+        return self._given.addresses
+
+    def found(self, voter):
+        head, among = self.host.head, self.host.among
+        stored = among if among.number else head.seats
+        return {"found": Write(head.promised, head.outline, voter, seats=stored), "seats": among}
+
+    def settled(self):
+        return settled_digests(self.host.payloads())
+
+    def seated(self, seats):
+        self.world.note("seat moved" if seats.number else "epoch entered", self.address, seats)
+
+    def lead(self, term):
+        super().lead(term)
+        self._expected = self.node.learned
+
+    def work(self):
+        if self.node.leading and self._expected == self.node.learned:
+            self._expected += 1
+            self.node.append([self.world.random.randbytes(8)])
+
+    @property
+    def word(self):
+        node, own = self.node, CoordinatorStatus(self.address)
+        return Presence(0, own, node.peers.seats, node.leading, holding=node.holding)
+
+
+class Launcher(Process):
+    """What `launcher.seating` does with the choice, with no sockets between it and the answers."""
+
+    def __init__(self, job, machine, hosts):
+        super().__init__(job.world, machine.name)
+        self.job, self.machine, self.coordinator = job, machine, None
+        listed = Seats.of(f"{host}:{port}" for port, host in enumerate(hosts[:3]))
+        self.outset = Outset(listed, hosts, [Holding(machine.note), machine.holding])
+        self.has_met_leader, self.summons = False, None
+        self.seats = self.first_choice()
+        self._review()
+
+    def first_choice(self):
+        return self.outset.choose()
+
+    def search(self, words):
+        if self.has_met_leader:
+            later = (x.seats for x in words if x.leads and x.seats.succeeds(self.seats))
+            return next(later, self.seats)
+        self.outset.hear(self.seats, words)
+        return self.outset.choose(words)
+
+    def die(self):
+        super().die()
+        self._end_coordinator()
+
+    def _end_coordinator(self):
+        if self.coordinator:
+            self.coordinator.die()
+        self.coordinator = None
+
+    def _review(self):
+        self.after(self.world.random.uniform(0.05, 0.15), self._review)
+        words = [x.word for x in self.job.running() if x.host.name in self.outset.hosts]
+        called = [x for x in words if x.coordinator.address in self.seats.addresses]
+        told = [x.seats for x in called if x.holding.seats == x.seats]
+        seats = next((each for each in told if each.succeeds(self.seats)), self.seats)
+        led = [x.seats for x in called if x.leads and x.seats.lists[0] == seats.lists[0]]
+        if not led and self.world.random.random() < 0.2:
+            seats = self.search(words)
+        self._enter(led[0] if led else seats)
+        self.has_met_leader |= bool(led)
+        if self.has_met_leader:
+            is_seated = self.machine.name in map(host_in, self.seats.addresses)
+            self.machine.note = self.seats if self.seats.number else None
+            self.machine.mark = ",".join(self.seats.lists[0]) if is_seated else self.machine.mark
+        if self.coordinator:
+            self.coordinator.work()
+
+    def _enter(self, seats):
+        before, self.seats, machine = self.seats, seats, self.machine
+        is_same = seats == before or not (seats.number or before.number)
+        address = next((x for x in seats.addresses if host_in(x) == machine.name), self.summons)
+        if address != machine.address or not (is_same or self.has_met_leader):
+            self._end_coordinator()
+        if address and not self.coordinator:
+            machine.address = address
+            self.coordinator = Launched(self.job, machine, seats)
+            if not self.has_met_leader:
+                self.coordinator.node.heritage = Heritage(machine.mark, (machine.name,), False)
+
+
+class Job(Ledger):
+    def __init__(self, world, names="abcde", launcher=Launcher):
+        super().__init__(world, 0, None)
+        self.machines = {name: Machine(name) for name in names}
+        self.launchers, self._launcher = {}, launcher
+
+    def running(self):
+        return [each.coordinator for each in self.launchers.values() if each.coordinator]
+
+    def launch(self, names, hosts):
+        for name in names:
+            self.launchers[name] = self._launcher(self, self.machines[name], list(hosts))
+
+    def kill(self, names=None):
+        for name in list(names or self.launchers):
+            self.launchers.pop(name).die()
+
+    def goes_on(self, within_s=8):
+        """Returns the set, once all its seats have new entries and every host follows it."""
+        goal = len(self.reported) + 3
+
+        def is_whole():
+            sets = {x.seats if x.has_met_leader else None for x in self.launchers.values()}
+            return len(sets) == 1 and sum(x.node.learned >= goal for x in self.running()) == 3
+
+        if self.world.run(within_s, is_whole):
+            self.world.run(0.3)
+            return next(iter(self.launchers.values())).seats
+        return None
+
+    def move(self, old, host):
+        launcher = self.launchers[host]
+        launcher.summons = new = moved_to(host, old)
+        for _ in range(40):
+            self.world.run(0.2)
+            for node in (each.node for each in self.leaders()):
+                if old in node.peers.coordinators:
+                    node.replace(old, new)
+            if new in launcher.seats.addresses:
+                break
+        launcher.summons = None
+        seats = self.goes_on()
+        require(seats and new in seats.addresses, "a seat does not move")
+        return seats
+
+    def check_write(self, coordinator, write):
+        if write.voter:
+            seats = write.seats or Seats.of(coordinator.first_list())
+            coordinator.host.noted_company = company_of(seats, seats.number)
+
+    def check_disks(self):
+        """Only what is reported is judged here."""
+
+
+def simulate(world, launcher=Launcher):
+    random, job = world.random, Job(world, launcher=launcher)
+    names = list(job.machines)
+    hosts, last, damaged = names, None, None
+    for _ in range(6):
+        for name in random.sample(hosts, len(hosts)):
+            job.launch(name, hosts)
+            world.run(random.choice([0, 0, 0.2, 1.5]))
+        holders = set(map(host_in, last.addresses)) if last else set(hosts)
+        is_promised = len((holders - {damaged}) & set(hosts[:3])) >= 2
+        is_promised |= bool(last and last.number and holders <= set(hosts))
+        seats = job.goes_on(8 if is_promised else 2)
+        require(seats or not is_promised, f"no progress on {hosts} after {last}")
+        world.note("resumed" if seats else "refused", hosts)
+        if seats:
+            for _ in range(random.choice([0, 1, 1, 2]) if len(hosts) > 3 else 0):
+                free = sorted(set(hosts) - set(map(host_in, seats.addresses)))
+                seats = job.move(random.choice(seats.addresses), random.choice(free))
+            job.kill(victim := random.choice(hosts))
+            world.run(random.choice([0.1, 1.5]))
+            job.launch(victim, hosts)
+            last, damaged = job.goes_on(), None
+            require(last, f"{victim} does not find its way back")
+        job.kill()
+        world.run(0.1)
+        has_rebooted = random.random() < 0.3
+        for machine in job.machines.values():
+            machine.rollback_guard = None if has_rebooted else machine.rollback_guard
+            if random.random() < 0.3:
+                machine.back_up()
+        if not damaged and random.random() < 0.3:
+            job.machines[damaged := random.choice(names)].damage(random)
+            world.note("disk rollback", damaged)
+        size = random.randint(3, len(names))
+        hosts = names[:size] if random.random() < 0.7 else random.sample(names, size)

@@ -1,0 +1,54 @@
+"""No order of launches loses a commit, and launchers that forget their set are caught at it."""
+
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from samestep.protocol.succession import host_in
+
+from .launches import Job, Launcher
+from .runner import run_seed
+from .world import Violation, World, require
+
+
+@pytest.mark.slow
+def test_a_job_has_one_history_wherever_it_is_launched():
+    events = sum((run_seed("launches", seed) for seed in range(20)), Counter())
+    assert events.keys() >= {"seat moved", "resumed", "refused", "disk rollback"}
+
+
+class Forgetful(Launcher):
+    """It goes by its note, begins anew at set 0, and believes any set with a higher number."""
+
+    def first_choice(self):
+        machine = self.machine
+        if machine.note and set(map(host_in, machine.note.addresses)) <= set(self.outset.hosts):
+            return machine.note
+        outline = replace(machine.head.outline, proposal=None)
+        machine.note, machine.head = None, replace(machine.head, seats=None, outline=outline)
+        return self.outset.listed
+
+    def search(self, words):
+        heeded = (x.seats for x in words if x.leads or not self.has_met_leader)
+        return next((each for each in heeded if each.succeeds(self.seats)), self.seats)
+
+
+def a_host_that_had_a_seat_sits_one_start_out(launcher):
+    job = Job(World(0), "abcd", launcher)
+    job.launch("abcd", "abcd")
+    assert job.goes_on() and job.move("c:2", "d")
+    job.kill()
+    job.launch("abc", "abc")
+    assert job.goes_on()
+    job.kill()
+    job.launch("bd", "abcd")
+    job.world.run(5)
+    job.launch("ac", "abcd")
+    require(job.goes_on(), "no progress")
+
+
+def test_a_host_that_sat_a_start_out_revives_no_set():
+    a_host_that_had_a_seat_sits_one_start_out(Launcher)
+    with pytest.raises(Violation, match="learned another entry"):
+        a_host_that_had_a_seat_sits_one_start_out(Forgetful)
