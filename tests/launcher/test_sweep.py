@@ -269,3 +269,29 @@ def test_an_empty_pool_takes_other_arguments_only_after_a_stop(shell):
     sweep.launch("A", 0, until=8)[0].ends_with(75)
     shell.run("resume", "--checkpoint-dir", "shared-A")
     sweep.launch("A", 1, argument="A2")[0].ends_with(0)
+
+
+def test_a_pool_goes_on_though_another_has_the_address_of_its_last_set(shell):
+    sweep = Sweep(shell, 2, "--pool", "1-2", "--coordinators", 1, pool=True, timeout_s=2)
+    sweep.allow("leave")
+    [lost] = sweep.launch("A", 0)
+    own = shell.status_when(lambda now: now.committed_steps > 5, "A0").job
+    shell.until(lambda: has_a_view(shell.folder / "shared-A"))
+    lost.process.send_signal(signal.SIGINT)
+    lost.ends_with(130)
+    shell.until(lambda: not is_locked(shell.folder / "A0/coordinator-0"))
+    [other] = sweep.launch("B", 0, argument="A")
+    shell.status_when(lambda now: now.committed_steps > 5, "B0")
+    [late] = sweep.launch("A", 1)
+    shell.until((shell.folder / "A1/agent-0/.lock").exists)
+    assert shell.status_when(lambda now: now.job, "A1").job == own
+    sweep.allow("go on")
+    for each in late, other:
+        each.ends_with(0)
+
+
+def test_a_pools_machine_does_not_report_the_job_that_its_folder_has_finished(shell):
+    sweep = Sweep(shell, 2, "--pool", "1-1", "--coordinators", 1, pool=True)
+    sweep.launch("B", 0)[0].ends_with(0)
+    assert "is another job" in sweep.launch("B", 1, argument="C")[0].ends_with(2).err
+    sweep.launch("B", 1)[0].ends_with(0)

@@ -22,8 +22,12 @@ class Launches:
                 return Launch.of(None, start.command, None)
         return own or next(iter(self._launchers.values()), None)
 
+    def is_for_another_set(self, launch: Launch) -> bool:
+        """Such a caller gets no answer, so it finds that its own set has left this address."""
+        return launch.own_set not in ("", self.own and self.own.own_set)
+
     def hear_coordinator(self, link: Link, launch: Launch) -> None:
-        if launch.differs_from(self.own):
+        if launch.differs_from(self.own) or self.is_for_another_set(launch):
             self.strangers.add(link)
 
     def hear_launcher(self, link: Link, launch: Launch) -> None:

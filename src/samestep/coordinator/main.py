@@ -469,6 +469,8 @@ class Coordinator:
         self.replica.stay_heard()
         leader = self._leader
         if isinstance(message, StatusRequest) and message.launch:
+            if self._launches.is_for_another_set(message.launch):
+                return
             self._launches.hear_launcher(link, message.launch)
         match message:
             case _ if link in self._launches.strangers:

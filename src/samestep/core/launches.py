@@ -22,6 +22,8 @@ class Launch(Struct, frozen=True, array_like=True, tag=True):
     words: str  # The script and its arguments, or else the name that the user has given.
     folder: str | None = None  # The --checkpoint-dir, which may be empty. None if any will do.
     is_pool: bool = False
+    # The random name of a pool's own set of coordinators, whose addresses another pool may get.
+    own_set: str = ""
 
     @classmethod
     def of(

@@ -7,11 +7,14 @@ from collections.abc import Collection
 from contextlib import suppress
 from pathlib import Path
 
+from samestep.core import entries
 from samestep.core.launches import Launch
 from samestep.core.messages.status import Presence, Report
 from samestep.core.os_text import as_given
 from samestep.launcher.commands import Commands
+from samestep.storage.archive import Archive
 from samestep.storage.claims import FolderClaim
+from samestep.system.paths import Location
 
 
 def by_report(report: Report, own: Launch | None, agents_folder: Path) -> str:
@@ -23,6 +26,19 @@ def by_report(report: Report, own: Launch | None, agents_folder: Path) -> str:
         if owner and owner != int(status.job, 16):
             return _refusal(f"{agents_folder} belongs to job {owner:x}, and not to {status.job}")
     return ""
+
+
+def by_history(shared: Location, own: Launch | None) -> str:
+    """For a pool's machine that finds a halt. It may block, and raises `DataError`."""
+    found = map(entries.decode, reversed(Archive(shared).read()))
+    theirs = next((each.launch for each in found if isinstance(each, entries.View)), None)
+    if not (theirs and theirs.differs_from(own)):
+        return ""
+    how = as_given(f"it was launched with {theirs}, and this host with {own}")
+    return (
+        f"the job in {shared} is another job, since {how}. Give this one a --checkpoint-dir of its "
+        f"own. To go on with that one instead, give `samestep resume --checkpoint-dir {shared}`"
+    )
 
 
 def by_coordinators(words: Collection[Presence], commands: Commands, *, has_joined: bool) -> str:

@@ -21,6 +21,7 @@ from samestep.core.entries import Halt
 from samestep.core.errors import DataError, Exit, UsageError, trying_to
 from samestep.core.messages.status import Status
 from samestep.core.seats import Seats
+from samestep.launcher import other_job
 from samestep.launcher.cluster import OneMachine
 from samestep.launcher.commands import Commands
 from samestep.launcher.progress import Progress
@@ -107,6 +108,8 @@ def _find_set(
     home, shared, sign = RunFolder(commands.folder), watch.shared, watch.seen.sign
     halt, is_resumed = pool_sets.last_halt(shared)
     if halt and not is_resumed:
+        if why := other_job.by_history(shared, commands.launch):
+            raise UsageError(why)
         how = f". To go on, give `samestep resume --checkpoint-dir {shared}`"
         return RunResult(halt.code, f"the job has ended: {halt.reason}{how * bool(halt.code)}")
     if sign and sign.protocol != handshake.PROTOCOL and not (is_resumed and watch.is_vacant):
@@ -154,6 +157,8 @@ def _serve_set(commands: Commands, watch: Watch, sign: Sign) -> RunResult | None
     for place in places:
         mark_host(home.path / f"coordinator-{place}", commands.host)
     seats = sign.seats if sign.seats.number else None
+    assert commands.launch
+    commands = replace(commands, launch=msgspec.structs.replace(commands.launch, own_set=sign.name))
     machine = _Machine(
         replace(commands, addresses=addresses, coordinators=places, seats=seats), watch, sign
     )
