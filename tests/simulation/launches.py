@@ -157,6 +157,7 @@ class Job(Ledger):
     def kill(self, names=None):
         for name in list(names or self.launchers):
             self.launchers.pop(name).die()
+        self.world.run(0.1)  # No message outlives its connection.
 
     def goes_on(self, within_s=8):
         """Returns the set, once all its seats have new entries and every host follows it."""
@@ -219,7 +220,6 @@ def simulate(world, launcher=Launcher):
             last, damaged = job.goes_on(), None
             require(last, f"{victim} does not find its way back")
         job.kill()
-        world.run(0.1)
         has_rebooted = random.random() < 0.3
         for machine in job.machines.values():
             machine.rollback_guard = None if has_rebooted else machine.rollback_guard

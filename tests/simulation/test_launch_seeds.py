@@ -23,15 +23,23 @@ class Forgetful(Launcher):
 
     def first_choice(self):
         machine = self.machine
+        machine.note = vars(machine).pop("believed", machine.note)
         if machine.note and set(map(host_in, machine.note.addresses)) <= set(self.outset.hosts):
             return machine.note
         outline = replace(machine.head.outline, proposal=None)
         machine.note, machine.head = None, replace(machine.head, seats=None, outline=outline)
         return self.outset.listed
 
+    def _enter(self, seats):
+        self.has_met_leader, had = True, self.has_met_leader  # So its coordinator runs on.
+        super()._enter(seats)
+        self.has_met_leader = had
+
     def search(self, words):
         heeded = (x.seats for x in words if x.leads or not self.has_met_leader)
-        return next((each for each in heeded if each.succeeds(self.seats)), self.seats)
+        if later := next((each for each in heeded if each.succeeds(self.seats)), None):
+            self.machine.believed = later  # It notes that at once, for its next launch.
+        return later or self.seats
 
 
 def a_host_that_had_a_seat_sits_one_start_out(launcher):
@@ -45,6 +53,10 @@ def a_host_that_had_a_seat_sits_one_start_out(launcher):
     job.launch("bd", "abcd")
     job.world.run(5)
     job.launch("ac", "abcd")
+    job.world.run(5)
+    job.kill("b")
+    job.world.run(2)
+    job.launch("b", "abcd")
     require(job.goes_on(), "no progress")
 
 

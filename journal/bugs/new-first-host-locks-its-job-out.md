@@ -1,0 +1,11 @@
+# A new first host locked its job out
+
+**Found by** an independent test of moved seats.
+
+**How it showed.** A resume with a new host in a dead one's place exited 2 everywhere.
+
+**Cause.** That host's coordinator locked the shared folder at its start, in the name of a list that was nobody's.
+
+**Fix.** A coordinator takes the lock only when it leads, or has learned an entry.
+
+**Test.** The case that showed it holds. The project has no test of it on real processes yet.
