@@ -42,8 +42,8 @@ class Forgetful(Launcher):
         return later or self.seats
 
 
-def a_host_that_had_a_seat_sits_one_start_out(launcher):
-    job = Job(World(0), "abcd", launcher)
+def a_host_that_had_a_seat_sits_one_start_out(launcher, seed):
+    job = Job(World(seed), "abcd", launcher)
     job.launch("abcd", "abcd")
     assert job.goes_on() and job.move("c:2", "d")
     job.kill()
@@ -61,6 +61,8 @@ def a_host_that_had_a_seat_sits_one_start_out(launcher):
 
 
 def test_a_host_that_sat_a_start_out_revives_no_set():
-    a_host_that_had_a_seat_sits_one_start_out(Launcher)
+    for seed in range(5):
+        a_host_that_had_a_seat_sits_one_start_out(Launcher, seed)
     with pytest.raises(Violation, match="learned another entry"):
-        a_host_that_had_a_seat_sits_one_start_out(Forgetful)
+        for seed in range(5):
+            a_host_that_had_a_seat_sits_one_start_out(Forgetful, seed)
