@@ -21,7 +21,7 @@ import pytest
 from samestep.client import Target
 from samestep.core.errors import SamestepError
 from samestep.launcher.local import reserve_port
-from samestep.state.outside import relative, timings
+from samestep.state.outside import judge, modules, relative, timings
 from samestep.state.outside.foresight import writes
 
 PATIENCE_S = 120  # Only a hang takes this long.
@@ -171,8 +171,13 @@ def _other_tests_are_no_part_of_a_program(request):
             if Path(file) == request.path or not Path(file).is_relative_to(root)
         }
 
+    def own_modules(find=modules.own_modules):
+        root = request.config.rootpath
+        return {name: x for name, x in find().items() if not Path(x.__file__).is_relative_to(root)}
+
     with pytest.MonkeyPatch.context() as patch:
-        for module in timings, writes:
+        patch.setattr(modules, "own_modules", own_modules)
+        for module in timings, writes, judge:
             patch.setattr(module, "own_sources", own_sources)
         yield
 

@@ -471,7 +471,8 @@ def test_a_hook_that_outlives_its_pass_cannot_be_saved(tmp_path, line):
     inside = f"{TRAINS}    if n == 3:\n        {line}"
     saved, found = both_names(tmp_path, TORCH, inside, "old.remove()", in_function=True)
     assert not saved
-    assert found == ([f"{HOOKS[line]}.(hooks)"] if HOOKS[line] else [])
+    handle = ["old"] * line.startswith("old =")
+    assert found == ([*handle, f"{HOOKS[line]}.(hooks)"] if HOOKS[line] else [])
 
 
 @pytest.mark.slow

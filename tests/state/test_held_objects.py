@@ -98,8 +98,8 @@ MESSAGE = "from email.message import Message; x = Message()"
     ("first", "change"),
     [
         ("", "x.set_unixfrom(threading.Lock())"),
-        ("", "x.set_unixfrom(lambda: n); x.set_type('a/b')"),
-        ("; x.set_payload([])", "x.attach(lambda: n)"),
+        ("", "x.set_unixfrom(threading.Lock()); x.set_type('a/b')"),
+        ("; x.set_payload([])", "x.attach(threading.Lock())"),
     ],
 )
 def test_an_object_that_comes_to_hold_more_than_data_is_lost(program, first, change):

@@ -55,6 +55,7 @@ class Job:
         for run.step in range(run.first, 9):
             run.carried.look(surely=True)
             run.data[run.step] = run.carried.save()
+            run.unsaved[run.step] = run.carried.unsaved
             run.states[run.step] = self.state.snapshot(lambda size: np.empty(size, np.uint8))
             self.body(run.step)
             run.carried.begin_pass()
@@ -87,6 +88,7 @@ class Program:
         run = SimpleNamespace(first=first, rank=rank, size=size, seen={}, data={}, states={})
         run.program, run.unseeded = hash(self._path.read_text()), names.pop("unseeded", False)
         run.samestep_scratch, run.snapshot = True, parent and parent.states[first]
+        run.unsaved = {}
         run.saved = ([parent.data[first]] if parent else []) if saved is None else saved
         ours = {"__name__": "samestep.stand_in", "run": run, "np": np}
         ours |= {each.__name__: each for each in (State, Preamble, Carried, reached_by)}
@@ -630,7 +632,7 @@ def test_a_loop_that_the_program_does_not_come_back_to_is_lost(program):
 
 
 def test_a_range_whose_end_is_in_doubt_is_lost(program):
-    unbroken = program.write("", "next(steps)", "_ in range(N)", HELD).run(N=5)
+    unbroken = program.write("", "next(steps)", "_ in range(N - job.first_step)", HELD).run(N=5)
     assert list(program.run(unbroken, 3, N=6).carried.lost) == ["the place in `for _`"]
 
 
@@ -764,7 +766,7 @@ def test_what_a_replaced_worker_saves_does_not_pass_for_whole(program):
     whole = program.write(*RANKS).run()
     late = program.run(whole, 2, saved=[], rank=1)
     mended = program.run(whole, 3, saved=[whole.data[3], late.data[3]], rank=1)
-    assert (mended.seen[3], mended.carried.lost) == (["(4, [12, 13])"], {})
+    assert (mended.seen[3], mended.carried.lost) == (late.seen[3], {})
     alone = program.run(whole, 3, saved=[None, late.data[3]], rank=1)
     assert alone.carried.lost == {"k": 2, "rows": 2}
 

@@ -18,6 +18,7 @@ from samestep.state.state import State
 from samestep.system.own_code import is_own
 from samestep.worker.function_digests import reached_by, walk_from
 from samestep.worker.glance import Glance
+from samestep.worker.leaving.signals import handlers_that_ran
 from samestep.worker.metrics import as_metrics, as_text, check_name
 from samestep.worker.start.environment import own_files
 from samestep.worker.step import Step
@@ -90,6 +91,8 @@ class SelfCheck:
             preamble=self._preamble,
             firsts=self._state.first_values(),
             links=self._state.links,
+            size=self._size,
+            handlers=handlers_that_ran,
         )
         self._lost, self._rank = self._carried.lost, rank
         if any(saved):

@@ -8,18 +8,29 @@ that later, and `restoring.py` makes the same changes in a process that has just
 """
 
 import sys
+import threading
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from functools import cached_property
-from types import CodeType
+from types import CodeType, ModuleType
 from typing import Any
 
 import msgspec
 from xxhash import xxh3_64_intdigest
 
-from samestep.core.carried import ALL_STEPS, MADE, MOST_NAMED, NOTHING_SINCE, READ, listed
+from samestep.core.carried import (
+    ALL_STEPS,
+    MADE,
+    MOST_NAMED,
+    NOTHING_SINCE,
+    READ,
+    UNKNOWN_PYTHON,
+    WAIT,
+    listed,
+)
 from samestep.core.entries import digest_of
 from samestep.core.keepers import REST
+from samestep.state.outside import modules
 from samestep.state.outside.census import Census, Known, Path
 from samestep.state.outside.changes import Change, Reads, Search
 from samestep.state.outside.effects.lost import LostEffects
@@ -27,7 +38,8 @@ from samestep.state.outside.encoding import Encoder
 from samestep.state.outside.foresight.options import options_off
 from samestep.state.outside.foresight.writes import Foresight, Wait
 from samestep.state.outside.frames import names_read
-from samestep.state.outside.interpreter import CannotSave
+from samestep.state.outside.interpreter import IS_KNOWN, CannotSave
+from samestep.state.outside.judge import Judge
 from samestep.state.outside.kinds import is_a
 from samestep.state.outside.links import Links, as_text
 from samestep.state.outside.loop_words import words_of_loop
@@ -35,8 +47,16 @@ from samestep.state.outside.parts import running
 from samestep.state.outside.parts.base import Elements
 from samestep.state.outside.parts.held import find_held, is_held
 from samestep.state.outside.preamble import Preamble, is_record
-from samestep.state.outside.relative import prints_in, relative_counts
-from samestep.state.outside.restoring import VERSION, Finder, Load, Restore, is_load, share_of
+from samestep.state.outside.relative import FirstStep, prints_in
+from samestep.state.outside.restoring import (
+    VERSION,
+    Finder,
+    Load,
+    Restore,
+    is_load,
+    read_load,
+    share_of,
+)
 from samestep.state.outside.roots import Root, find_roots, stack_of
 from samestep.state.outside.samples import Sampler
 from samestep.state.outside.saved import Saved
@@ -53,6 +73,7 @@ class Carried:
     The loop begins at `step`. `saved` has what `save` gave on each rank, for that step.
     `firsts` are the state's values at `join`, and `links` are those of the worker that it copied.
     `program` is a digest of the source, and `reads` says what the step function can reach.
+    `handlers` gives those of the signals that have come.
     """
 
     def __init__(
@@ -67,6 +88,8 @@ class Carried:
         firsts: Iterable[Any] = (),
         links: str = "",
         reads: Callable[[], Reads] = Reads,
+        size: int = 1,
+        handlers: Callable[[], Iterable[Any]] = tuple,
     ) -> None:
         self.names: tuple[str, ...] = ()  # What a checkpoint would hold,
         self.unsaved: tuple[str, ...] = ()  # and what it would lack.
@@ -84,7 +107,8 @@ class Carried:
         self._is_touched = False  # See `note_touched`. The next search clears it.
 
         sampler = Sampler(Saved(values))
-        self._relative = relative_counts()
+        self._first_step, self._size, self._lock = FirstStep(), size, threading.RLock()
+        self._relative = self._first_step.counts
         self._held = find_held(stack_of(find_roots(self._relative, {})[0]))
         self._effects = LostEffects(self._held)
         roots, covered = find_roots(self._relative, self._held)
@@ -96,8 +120,17 @@ class Carried:
         ]
         reached = self._census.take([(roots[x].value, known[x]) for x in roots], sampler, covered)
         self._links = Links(self._census, reached, [*firsts, *sampler.saved.by_name.values()])
+        self._judge = Judge(self._census, self._waits, self._first_step, self._effects, handlers)
+        modules.ImportWatch(self._note_import)
         self._links.apply(links, roots, sampler.saved)
         self._restore(saved, rank, roots, sampler.saved)
+
+    def _note_import(self, name: str, module: ModuleType) -> None:
+        """Any thread may call it, so it does not read the state."""
+        with self._lock:
+            saved = Saved({})
+            known = self._census.enter(module, (modules.ROOT, name), saved, is_passage=True)
+            self._census.take_apart(module, known, Sampler(saved))
 
     def look(self, *, surely: bool) -> bool:
         """Samples the program's data, at once or ever more seldom. Returns whether it has.
@@ -152,9 +185,12 @@ class Carried:
         ended = (x for key, x in self._census.roots.items() if key not in roots and x.carried)
         lacking = search.unsaved | {f"what {str(x.path[0])[:-2]} had" for x in ended}
         changes = search.changes + (self._preamble.record() if self._preamble else [])
-        if not (changes or lacking or search.left):
+        changes += self._judge.place
+        if not (changes or lacking or search.sinks):
             return NOTHING_SINCE + b"%d" % self._since if self._since else b""
-        load = Load(self._since, changes, sorted(lacking), sorted(search.left), self._program)
+        load = Load(
+            self._since, changes, sorted(lacking), sorted(_names(search.sinks)), self._program
+        )
         load.borrowed = sorted(self._borrowed)
         load.seal = seals.BLANK
         data = seals.sealed(bytes([VERSION]) + msgspec.msgpack.encode(load))
@@ -172,24 +208,27 @@ class Carried:
         roots, covered = find_roots(self._relative, self._held)
         saved = Saved(self._values)
         sampler = Sampler(saved)
-        search = Search(self._census, sampler, self._modules, whole=whole)
-        search.run(roots, covered, in_full)
+        uses = self._judge.uses_results
+        search = Search(self._census, sampler, self._modules, whole=whole, uses_results=uses)
+        with self._lock:
+            search.run(roots, covered, in_full)
+        self._judge.exempt(search, lambda name: self._timings.has_number(name))
         self._effects.look(search, stack_of(roots), has_run=self._of_passes is None)
-        search.unsaved |= self._effects.names
         links = {each.label: each for each in self._links.find(roots, saved)}
         search.changes = [*links.values(), *(x for x in search.changes if x.label not in links)]
+        read = self._read(search)
+        self._judge.settle(search, roots)
         if whole:
             self._unsaved_by_last_save = search.unsaved
         unsaved = search.unsaved | self._unsaved_by_last_save
         self.unsaved = tuple(sorted(unsaved)[:MOST_NAMED])
-        read = self._read(search)
         marks = {READ} if read else set()
         self.kept = self._kept(search, sampler, unsaved, read)
         self.names = tuple(sorted(_names(search.changes) - unsaved | marks)[:MOST_NAMED])
         of_body = {x.name for x in search.changes if x.is_bodys} & self.kept.keys()
         used = (name for name in of_body if name.rpartition(".")[2] not in self._only_printed)
         self.handed_over = tuple(sorted(used))
-        self.judged = {x.rpartition(".")[2] for x in (*self.kept, *unsaved, *search.left)}
+        self.judged = {x.rpartition(".")[2] for x in (*self.kept, *unsaved, *_names(search.sinks))}
         return search, set(roots)
 
     def _kept(
@@ -199,14 +238,15 @@ class Carried:
         parts: dict[str, list[tuple[str, int]]] = defaultdict(list)
         for change in (x for x in search.changes if not (x.is_quiet or x.name in unsaved)):
             word, item = change.name.rpartition(".")[2], search.items.get(change.label, change.node)
-            if change.is_bodys and word not in self._wanted:
+            if self._judge.is_cache(change):
                 continue
             is_number = is_a(item, int | float) and word == change.key
             if is_number and self._timings.has_number(change.name):
                 continue
-            # A rank may leave with a log of its step function, a library's settings, or timings.
+            # A rank may leave with a log of its step function, or timings.
             is_log = (change.is_bodys or change.label in read) and word in self._only_printed
-            may_differ = is_log or is_held(change.path) or self._timings.may_hold(change.name)
+            is_log |= change.is_bodys and word not in self._wanted
+            may_differ = is_log or self._timings.may_hold(change.name)
             parts[change.name] += (
                 [] if may_differ else [(change.label, self._digest(item, sampler))]
             )
@@ -240,14 +280,15 @@ class Carried:
         if type(item) is Elements:
             return sampler.digest(item)  # This makes no copy.
         try:
-            node = Encoder(sampler, self._modules, whole=True).encode(item, "", path_of)
+            encoder = Encoder(sampler, self._modules, self._census, whole=True, is_for_digest=True)
+            node = encoder.encode(item, "", path_of)
         except CannotSave:  # The next checkpoint names it.
             return 0
         return xxh3_64_intdigest(msgspec.msgpack.encode(node))
 
     def _read(self, search: Search) -> set[str]:
         """Marks the changes. Returns those that a pass made and the step function can reach."""
-        changes = [each for each in search.changes if not each.is_quiet]
+        changes = [each for each in (*search.changes, *search.refused) if not each.is_quiet]
         if self._of_passes is not None:
             self._of_body |= {each.label for each in changes} - self._of_passes
         is_touched, self._is_touched = self._is_touched, False
@@ -260,7 +301,7 @@ class Carried:
             self._of_body -= read
         for change in changes:
             change.is_bodys = change.label in self._of_body
-        return read
+        return read - {each.label for each in search.refused}
 
     def _restore(
         self, data: Sequence[bytes | None], rank: int, roots: dict[str, Root], saved: Saved
@@ -268,22 +309,31 @@ class Carried:
         if (share := share_of(data, rank)) is None:
             return
         self._since = 0  # The job goes on only if nothing is lost, or the user accepts the loss.
+        if not IS_KNOWN:
+            self.lost = {UNKNOWN_PYTHON: ALL_STEPS} if any(map(is_load, filter(None, data))) else {}
+            return
         self._borrowed = dict.fromkeys(share.borrowed)
-        restore = Restore(self._census, roots, saved)
+        restore = Restore(self._census, roots, saved, self._first_step.may_reach)
         self._of_passes = {x.label for x in (*share.own, *share.common) if not x.is_bodys}
         is_edited = share.program != self._program
         used = set(filter(None, data if share.common else data[rank : rank + 1]))
         is_trusted = all(map(seals.is_trusted, filter(is_load, used)))
-        for changes, are_own in (share.common, False), (share.own, True):
-            restored = [change for change in changes if not is_record(change)]
-            if restored and not is_trusted:
-                finder = Finder(self._census, roots, saved)
-                words = words_of_loop(stack_of(roots).frames)
-                require_harmless(restored, finder, saved, words, self._links.is_link)
-            restore.prepare(restored, are_own=are_own, is_edited=is_edited)
+        given = [*share.own, *share.common]
+        changes = [each for each in given if not is_record(each) and each.name != WAIT]
+        if is_trusted:
+            for name in sorted({str(x.path[1]) for x in changes if x.path[0] == modules.ROOT}):
+                modules.import_own(name)
+        elif changes:
+            finder = Finder(self._census, roots, saved)
+            words = words_of_loop(stack_of(roots).frames)
+            require_harmless(changes, finder, saved, words, self._links.is_link)
+        restore.prepare(changes, is_edited=is_edited)
+        failed = [each for each in changes if each.name in restore.failed]
+        restore.leave_out(_names(self._judge.caches_with(failed, changes)))
         restore.apply()
-        if is_edited:  # Nothing shows whether it was removed, or renamed.
-            restore.failed |= restore.gone & _names(share.own)
+        if not self._judge.waits_as(given):
+            restore.failed.add(WAIT)
+        restore.failed |= self._taken_over(data, share.afresh, rank)
         other = self._preamble.compare([*share.own, *share.common]) if self._preamble else ()
         stale = {MADE + name for name in other}
         lost = dict.fromkeys(sorted({*restore.failed, *share.unsaved, *stale}), ALL_STEPS)
@@ -294,10 +344,20 @@ class Carried:
             _say(f"the checkpoint lacks this rank's own {listed(taken)}, so it takes the others'")
         if share.afresh:
             _say(f"this rank lacks all or a part of {listed(share.afresh)}, in which ranks differ")
-        if restore.gone:
-            _say(f"the program has no place for the saved {listed(sorted(restore.gone))}")
+        if overridden := sorted(restore.overridden & _names(share.own)):
+            _say(f"the restore overrides {listed(overridden)}, which this run began otherwise")
         if share.left:
             _say(f"this rank begins {listed(share.left)} afresh, since no checkpoint can hold that")
+
+    def _taken_over(self, data: Sequence[bytes | None], lacking: list[str], rank: int) -> set[str]:
+        """What another rank has kept so far, and only this new one would go on with."""
+        names = set(lacking) and self.foreseen(rank, self._size, ()).intersection(lacking)
+        return {
+            name
+            for other, each in enumerate(data if names else ())
+            for name in names & _names(read_load(each or b"").changes)
+            if name not in self.foreseen(other, self._size, ())
+        }
 
 
 def _names(changes: Iterable[Change]) -> set[str]:

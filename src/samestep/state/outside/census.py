@@ -30,6 +30,7 @@ from samestep.state.outside.parts.base import (
     Kind,
     Parts,
 )
+from samestep.state.outside.parts.tables import Cells
 from samestep.state.outside.plain import NOT_PLAIN, plain_node
 from samestep.state.outside.samples import Sampler
 from samestep.state.outside.saved import Saved
@@ -38,7 +39,7 @@ from samestep.state.tensors import imported_torch
 Path = tuple[str | int, ...]  # A root's key, and then keys of parts and indices of items.
 Leaves = list[tuple[tuple[int, ...], Any]]
 
-_MOST_VALUES = 50_000  # Beyond so many, each container is compared and saved as one value.
+_MOST_VALUES = 50_000  # Beyond so many, a container of plain data is compared as one value.
 _WHOLE, _WEIGHT = containers.Container(by_key=False), objects.Weight()
 _ATTEMPTS = 3
 
@@ -48,6 +49,7 @@ class Bulk(NamedTuple):
 
     sample: int
     digest: int
+    size: int | None  # Of a container.
 
 
 @dataclass(slots=True, eq=False)
@@ -73,7 +75,7 @@ def leaves_of(value: Any) -> Leaves | None:
 
     A tuple is listed too, as its type and length. None if there is too much.
     """
-    if type(value) in (Elements, containers.Drawn):
+    if type(value) in (Elements, containers.Drawn, Cells):
         return None
     found: Leaves = []
     todo: Leaves = [((), value)]
@@ -115,15 +117,19 @@ class Census:
     def __init__(self) -> None:
         self.roots: dict[str, Known] = {}
         self._by_id: dict[int, Known] = {}
+        self._asks_state = True
 
     def all(self) -> list[Known]:
         return list(self._by_id.values())
+
+    def at_address(self, address: int) -> Known | None:
+        return self._by_id.get(address)
 
     def find(self, value: Any, saved: Saved) -> Known | None:
         known = self._by_id.get(id(value))
         if known is None or (known.itself and known.itself() is not value):
             return None
-        form = _form(value)
+        form = form_of(value)
         if known.kind is _WEIGHT and known.was_held and form[0] is known.form[0]:
             # The state answers for its layout, which an assignment to `.data` may change.
             if form[1][0] != known.form[1][0]:
@@ -133,10 +139,10 @@ class Census:
         # One that has entered the state counts as another, and so may one that has left it.
         is_held = bool(known.kind) and saved.holds(value)
         has_marks = not is_held and known.may_leave
-        return known if is_held == known.was_held or has_marks else None
+        return known if is_held == known.was_held or has_marks or not self._asks_state else None
 
     def forget_all_but(self, reached: set[Known]) -> None:
-        self._by_id = {key: known for key, known in self._by_id.items() if known in reached}
+        self._by_id = {key: known for key, known in list(self._by_id.items()) if known in reached}
 
     def mark_of(self, leaves: Leaves, saved: Saved) -> list[Any]:
         """Each leaf as a plain node or as a `Known`. One that is neither equals no other mark."""
@@ -155,7 +161,7 @@ class Census:
         kind = kind_of(value)
         if type(kind) is containers.Tensor and (is_passage or saved.holds(value)):
             kind = _WEIGHT
-        self._by_id[id(value)] = known = Known(path, kind, _form(value), _reference(value))
+        self._by_id[id(value)] = known = Known(path, kind, form_of(value), _reference(value))
         known.was_held = bool(kind) and saved.holds(value)
         known.may_leave = containers.is_container(kind) and id(value) not in saved.in_objects
         return known
@@ -166,6 +172,7 @@ class Census:
         pending: list[Part] = []
         for value, known in todo:
             is_full = count > _MOST_VALUES and type(known.kind) is containers.Container
+            is_full = is_full and (count > 2 * _MOST_VALUES or not _has_objects(value))
             known.kind = _WHOLE if is_full else known.kind
             parts = parts_of(value, known.kind, saved)
             for key, item in (parts.values | parts.passages).items():
@@ -197,15 +204,29 @@ class Census:
             else:
                 with suppress(Exception):  # With no mark, it counts as changed.
                     digest = patiently(partial(sampler.digest, item, path_of))
-                    known.marks[key] = Bulk(patiently(partial(sampler.sample, item)), digest)
+                    size = item.size if type(item) is Items else None
+                    known.marks[key] = Bulk(patiently(partial(sampler.sample, item)), digest, size)
         return reached
+
+    def take_apart(self, value: Any, known: Known, sampler: Sampler) -> None:
+        """Like `take`, with a sampler that knows no state. All that is registered stays so."""
+        self._asks_state = False
+        try:
+            self.take([(value, known)], sampler, set())
+        finally:
+            self._asks_state = True
+
+
+def _has_objects(container: Any) -> bool:
+    ends = filter(has_identity, patiently(Items(container).ends))
+    return not all(is_a(each, tuple) or containers.is_container(kind_of(each)) for each in ends)
 
 
 def has_identity(leaf: Any) -> bool:
     return type(leaf) is not Opened and leaf is not UNREADABLE and plain_node(leaf) is NOT_PLAIN
 
 
-def _form(value: Any) -> Any:
+def form_of(value: Any) -> Any:
     return type(value), (kind := kind_of(value)) and kind.form(value)
 
 

@@ -1,9 +1,12 @@
 """One search: the parts that differ from what the census saw, each encoded or named as unsaved."""
 
 from collections import deque
-from collections.abc import Collection
+from collections.abc import Callable, Collection
+from contextlib import suppress
 from functools import partial
-from types import FrameType, FunctionType
+from io import IOBase
+from itertools import count, repeat
+from types import FrameType
 from typing import Any, NamedTuple
 
 import msgspec
@@ -14,32 +17,34 @@ from samestep.state.outside.census import (
     Bulk,
     Census,
     Known,
-    Opened,
     Path,
+    form_of,
     has_identity,
     leaves_of,
     parts_of,
     patiently,
 )
 from samestep.state.outside.encoding import Encoder
+from samestep.state.outside.exempt import is_sink, is_the_jobs
 from samestep.state.outside.interpreter import ABSENT, CannotSave
-from samestep.state.outside.kinds import is_a, is_own_code, is_scratch
-from samestep.state.outside.parts import containers, is_ours, iterators, objects, process, running
+from samestep.state.outside.kinds import is_a, is_of
+from samestep.state.outside.merging import Base, Bases
+from samestep.state.outside.parts import containers, objects, process, running
 from samestep.state.outside.parts.base import (
     CANNOT_BE_SET,
     HOOKS,
     PLACE,
-    UNREADABLE,
     Elements,
+    Items,
     Kind,
     Parts,
 )
 from samestep.state.outside.parts.held import is_held
+from samestep.state.outside.parts.tables import Cells
 from samestep.state.outside.plain import Node
 from samestep.state.outside.roots import Root
 from samestep.state.outside.samples import Sampler
 from samestep.state.outside.titles import Title
-from samestep.state.tensors import is_module
 
 _ARRAYS = containers.Array, containers.Tensor
 
@@ -56,6 +61,12 @@ class Change(msgspec.Struct, array_like=True):
     first_reading: str = ""  # What it began as, if that looked like a reading of a clock.
     was_there: bool = False  # See `has_place`.
     is_bodys: bool = False  # Whether the step function changes it.
+    base: Base | None = None  # Version 0.5 wrote none.
+
+    @property
+    def word(self) -> str:
+        """The last variable, attribute or key by which the source reaches it."""
+        return self.key[1:] if self.key.startswith("[") else self.name.rpartition(".")[2]
 
     @property
     def label(self) -> str:
@@ -93,20 +104,26 @@ class Search:
     """Unless it is `whole`, it only samples large values, and `changes` has only their names."""
 
     def __init__(
-        self, census: Census, sampler: Sampler, modules: Collection[str], *, whole: bool
+        self,
+        census: Census,
+        sampler: Sampler,
+        modules: Collection[str],
+        *,
+        whole: bool,
+        uses_results: Callable[[], bool],
     ) -> None:
         self.changes: list[Change] = []
         self.owners: dict[Path, tuple[Any, Kind | None]] = {}  # Those of the changes.
         self.items: dict[str, Any] = {}  # What the changed parts hold, by the changes' labels.
         self.unsaved: set[str] = set()
-        self.left: set[str] = set()  # The names that have come to hold what is no data.
-        self._census, self._sampler, self._saved, self._whole = (
-            census,
-            sampler,
-            sampler.saved,
-            whole,
-        )
-        self._encoder = Encoder(sampler, modules, whole=whole)
+        self.refused: list[Change] = []  # Those that could not be encoded.
+        self.sinks: list[Change] = []  # Those with a node can be made again.
+        self._census, self._sampler, self._saved = census, sampler, sampler.saved
+        self._whole, self._uses_results, self._bulk = whole, uses_results, _BulkItems()
+        self._new_encoder = partial(Encoder, sampler, modules, census, whole=whole)
+        self._encoder = self._new_encoder(in_bulk=self._bulk.path_of)
+        self._bases = Bases(census)
+        self._changed: deque[tuple[Visit, Parts, dict[str, Any]]] = deque()
         self._todo: deque[Visit] = deque()
         self._reached: set[Known] = set()
 
@@ -120,8 +137,10 @@ class Search:
             if is_new:
                 self._census.take([(value, known)], self._sampler, covered)
                 known.marks.pop(PLACE, None)  # A new counter has already counted.
-        while self._todo:
-            self._visit(self._todo.popleft())
+        while self._todo or self._changed:  # A change may hold what an unchanged container does.
+            self._visit(self._todo.popleft()) if self._todo else self._save(
+                *self._changed.popleft()
+            )
         self._census.forget_all_but(self._reached)
 
     def _reach(self, title: Title, key: str, steps: tuple[int, ...], value: Any) -> Path | None:
@@ -154,7 +173,7 @@ class Search:
                     self._pass_through(leaf, (*known.path, key, *steps))
                     self._reach(title, key, steps, leaf)
         if changed.keys() - parts.private:
-            self._save(visit, parts, changed)
+            self._changed.append((visit, parts, changed))
 
     def _pass_through(self, value: Any, path: Path) -> None:
         """Such as a layer that the state has gained. A restore makes it again."""
@@ -186,79 +205,82 @@ class Search:
             is_read = self._read is not None and (
                 is_held(known.path) or any(each in self._read.objects for each in owners)
             )
-            return (self._whole or is_read) and patiently(digest) != mark.digest
+            in_full = self._whole or is_read or (type(item) is Cells and item.are_few)
+            differs = in_full and patiently(digest) != mark.digest
+            if self._whole and not differs and type(item) is Items:
+                self._bulk.add((*known.path, key), item)
+            return differs
         except Exception:  # What cannot be compared is saved, or named.
             return True
 
     def _save(self, visit: Visit, parts: Parts, changed: dict[str, Any]) -> None:
-        _, known, title = visit
-        saved, left = {}, []
+        value, known, title = visit
+        saved, refused = {}, []
         for key, item in changed.items():
             change = Change(title.of(key), known.path, key, None, key in parts.quiet, known.is_late)
-            change.was_there = has_place(visit.value, known, key)
-            if key not in known.carried and clocks.follows(first := known.readings.get(key), item):
-                change.first_reading, change.is_quiet = repr(first), True
+            change.was_there = has_place(value, known, key)
+            if clocks.follows(first := known.readings.get(key), item) and key not in known.carried:
+                change.first_reading = repr(first)
+            if not (is_held(known.path) or key.endswith(CANNOT_BE_SET)) and self._is_sink(item):
+                self._note_sink(change, item, known.marks.get(key))
+                continue
             try:
                 if key.endswith(CANNOT_BE_SET):
                     raise CannotSave
                 reach = partial(self._reach, title, key, ())
                 change.node = self._encoder.encode(item, change.label, reach)
-                saved[key] = change
-                self.items[change.label] = item
             except CannotSave:
-                if change.is_quiet or (parts.is_librarys and not key.endswith(HOOKS)):
-                    left += [key] * self._is_missed(item) * (not change.is_quiet)
-                elif key.endswith(CANNOT_BE_SET) or self._is_data(item, known.marks.get(key)):
-                    self.unsaved.add(change.name)
-                elif self._is_missed(item):
-                    left.append(key)
+                # The code after the loop runs again, and sets its own variables.
+                is_after = getattr(known.kind, "has_left", False) and type(value) is FrameType
+                is_after = is_after and key not in {*known.marks, *known.carried}
+                if not (change.is_quiet or is_after or is_the_jobs(item, self._covered)):
+                    refused.append(change)
+                continue
+            change.base = self._bases.of(value, known, key) if self._whole else None
+            saved[key], self.items[change.label] = change, item
         named = {key for key, change in saved.items() if not change.is_quiet}
-        if left and is_held(known.path):  # Nothing shows what the library needs it for.
-            self.unsaved.update(map(title.of, left))
-            return
-        if parts.is_librarys and (left or not named):
-            return  # It all begins afresh, so that its attributes agree with each other.
-        for key in left:
-            is_needed = not named.isdisjoint(_depending_on(key, visit, parts, changed))
-            (self.unsaved if is_needed else self.left).add(title.of(key))
-        known.carried |= named
-        self.owners[known.path] = visit.value, known.kind
+        if parts.is_librarys and not is_held(known.path):
+            hooks = [change for change in refused if change.key.endswith(HOOKS)]
+            if len(hooks) < len(refused) or not named:
+                saved, named = {}, set()  # Its `state_dict` answers for it.
+            refused = hooks
+        known.carried |= {key for key in named if not saved[key].first_reading}
+        self.owners[known.path] = value, known.kind
         self.changes += saved.values()
+        self.refused += refused
 
-    def _is_data(self, item: Any, mark: Any) -> bool:
-        """Whether the part holds data, or held some when the loop began."""
-        if item is UNREADABLE or type(mark) is Bulk:
-            return True
-        if not self._is_missed(item):
-            return False
-        is_own_function = type(item) is FunctionType and is_own_code(item)
-        kinds = (*_ARRAYS, objects.Function) if is_own_function else _ARRAYS
-        for each in mark or ():
-            if type(each.kind) in kinds if type(each) is Known else _is_plain_data(each):
-                return True
-        try:
-            return self._sampler.has_data(item)
-        except Exception:
-            return True
+    def _is_sink(self, item: Any) -> bool:
+        with suppress(Exception):  # The program's objects may be in any condition.
+            return is_sink(item, self._uses_results)
+        return False
 
-    def _is_missed(self, item: Any) -> bool:
-        """False for what belongs to one process anyway, such as a step or the loop itself."""
-        is_loop = iterators.is_iterator(item) and iterators.wraps_the_loop(item)
-        is_part = type(item).__module__.startswith(__package__)
-        return is_part or not (is_ours(item) or is_loop or is_scratch(item))
+    def _note_sink(self, change: Change, item: Any, mark: Any) -> None:
+        """A closed file, or a file or a bar that a new process has too, needs nothing."""
+        forms = [each.form for each in mark if type(each) is Known] if type(mark) is list else []
+        if is_a(item, IOBase) and (item.closed or form_of(item) in forms):
+            return
+        if is_of(item, "tqdm", "tqdm") and form_of(item) in forms:
+            return
+        with suppress(CannotSave):
+            change.node = self._new_encoder().encode(item, change.label, lambda _: None)
+        self.sinks += [] if change.is_quiet else [change]
 
 
-def _is_plain_data(mark: Any) -> bool:
-    return mark is not None and mark != ["absent"] and type(mark) not in (Opened, object)
+class _BulkItems:
+    """The items of the unchanged containers that the census has not entered."""
 
+    def __init__(self) -> None:
+        self._unread: list[tuple[Path, Items]] = []
+        self._places: dict[int, tuple[Path, int]] = {}
 
-def _depending_on(key: str, visit: Visit, parts: Parts, changed: dict[str, Any]) -> Collection[str]:
-    """The parts that may say whether this one has been made, as `is_open` does of a `writer`.
+    def add(self, path: Path, items: Items) -> None:
+        if any(has_identity(each) and type(each) is not tuple for each in items.ends()):
+            self._unread.append((path, items))
 
-    Restored without it, they would keep the program from making it again.
-    """
-    if key in parts.depend_on:
-        return parts.depend_on[key]
-    was_unbound = isinstance(visit.known.kind, running.Frame) and key not in visit.known.marks
-    kinds = (bool, int) if was_unbound or is_module(visit.value) else (bool,)
-    return [each for each, item in changed.items() if type(item) in kinds]
+    def path_of(self, value: Any) -> Path | None:
+        while self._unread:
+            path, items = self._unread.pop()
+            places = zip(repeat(path), count())
+            self._places.update(zip(map(object.__hash__, items.all()), places, strict=False))
+        found = self._places.get(object.__hash__(value))
+        return found and (*found[0], found[1])

@@ -14,15 +14,20 @@ _TICKS_PER_S = 100
 _STARTED_S = int(Path("/proc/self/stat").read_text().rpartition(")")[2].split()[19]) / _TICKS_PER_S
 
 
-def is_reading(value: Any) -> bool:
+def is_reading(value: Any, ahead_s: float = _AHEAD_S) -> bool:
     if type(value) is int and value > 10**9 and value % 10**6:
         value /= 1e9
     elif type(value) is not float or value.is_integer():
         return False
     age_s = time.clock_gettime(time.CLOCK_BOOTTIME) - _STARTED_S + 1
-    return any(-age_s < value - now < _AHEAD_S for now in (time.monotonic(), time.time()))
+    return any(-age_s < value - now < ahead_s for now in (time.monotonic(), time.time()))
 
 
 def follows(first: float | None, value: Any) -> bool:
     """Whether it may be a later reading of the clock of which `first` was one."""
     return first is not None and type(value) is type(first) and value > first and is_reading(value)
+
+
+def has_passed(value: Any) -> bool:
+    """Whether a clock has shown it while this process ran."""
+    return is_reading(value, 0)

@@ -1,13 +1,15 @@
 """Builds the values that `encoding.py` wrote.
 
-It imports nothing, and calls no class or function that a node names: an object is allocated, and
-given its attributes. Only a key of a dict or a set has its own `__hash__` and `__eq__` called.
+It imports and calls nothing that a node names, but for the few `recipes.py`: an object is
+allocated, and given its attributes.
+Only a key of a dict or a set has its own `__hash__` and `__eq__` called.
 """
 
 import io
 from array import ArrayType
 from collections import defaultdict, deque
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from types import MethodType
 from typing import Any
@@ -24,7 +26,10 @@ from samestep.state.outside.interpreter import CannotSave
 from samestep.state.outside.parts import QUEUES, iterators, kind_of
 from samestep.state.outside.parts.base import PLACE, Items, Members
 from samestep.state.outside.parts.objects import set_attribute
+from samestep.state.outside.parts.running import Gone
 from samestep.state.outside.plain import Node, plain_value, raw_dtype
+from samestep.state.outside.recipes import MAKERS
+from samestep.state.outside.samples import Sampler
 from samestep.state.outside.saved import Saved
 from samestep.state.tensors import imported_torch, tensor_copy, tensor_on_storage, view_of
 
@@ -76,6 +81,8 @@ class Decoder:
                 return self._built[label, number]
             case ["first", path]:
                 return self._find(tuple(path))
+            case ["address", inner]:
+                return id(self._value(inner))
             case ["state", name]:
                 return self._saved.by_name[name]
             case ["memory", name]:
@@ -95,6 +102,10 @@ class Decoder:
                 if attributes is None:
                     object.__setattr__(value, "__dict__", value)
                 return self._with(value, attributes or {})
+            case ["made", name, arguments]:
+                return MAKERS[name](*self._value(arguments))
+            case ["shared", path, *rest]:
+                return self._original_of(self._new(rest, key), tuple(path))
             case ["record", kind, *rest]:
                 return _frozen(self._value(kind), self._value(["items", *rest]))
             case ["array", content, axes]:
@@ -134,6 +145,14 @@ class Decoder:
             case ["blank", name, option, parts]:
                 return self._filled(_blank(name, self._value(option), list(parts)), parts)
         raise CannotSave
+
+    def _original_of(self, copy: Any, path: Path) -> Any:
+        """This process may have other items there, as another rank's share of a data set has."""
+        digest = Sampler(self._saved).digest
+        with suppress(Gone):
+            if digest(found := self._find(path)) == digest(copy):
+                return found
+        return copy
 
     def _with(self, value: Any, attributes: dict[str, Node]) -> Any:
         for name, node in attributes.items():

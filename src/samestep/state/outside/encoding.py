@@ -12,7 +12,7 @@ from collections.abc import Callable, Collection
 from enum import Enum
 from functools import partial
 from mmap import mmap
-from types import MethodType, ModuleType, SimpleNamespace
+from types import GeneratorType, MethodType, ModuleType, SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -21,7 +21,7 @@ from numpy.lib.array_utils import byte_bounds
 from samestep.device import arrays
 from samestep.state import generators
 from samestep.state.jax import values as jax
-from samestep.state.outside.census import Path
+from samestep.state.outside.census import Census, Path
 from samestep.state.outside.interpreter import CannotSave
 from samestep.state.outside.kinds import attributes_of, is_a, is_own_code, is_scratch
 from samestep.state.outside.parts import (
@@ -31,16 +31,20 @@ from samestep.state.outside.parts import (
     is_ours,
     iterators,
     kind_of,
+    running,
     streams,
 )
 from samestep.state.outside.parts.base import BASES, UNREADABLE, Elements, Items
+from samestep.state.outside.parts.tables import Cells, parts_of_table
 from samestep.state.outside.plain import AS_THEY_ARE, NOT_PLAIN, Node, dtype_node, plain_node
+from samestep.state.outside.recipes import STEP, recipe_of
 from samestep.state.outside.samples import Sampler
 from samestep.state.tensors import imported_torch
 
 NATIVE_BASES: tuple[Any, ...] = defaultdict, *BASES, SimpleNamespace, object
 _PIECE_BYTES = 1 << 30  # msgpack holds less than 4 GiB in one piece.
 _IMMUTABLE_TYPE, _HEAP_TYPE = 1 << 8, 1 << 9
+_LEAST_ADDRESS = 1 << 40  # A count could equal a smaller one by chance.
 _IN_MEMORY = io.BytesIO, io.StringIO
 # A library's object that has one of these stands for more than its attributes.
 _FUNCTIONS = "function", "function_or_method", "ufunc", "_ArrayFunctionDispatcher"
@@ -76,10 +80,21 @@ def is_resource(value: Any) -> bool:
 class Encoder:
     """Unless it is `whole`, it only tries a sample of each value, and its nodes are of no use.
 
-    `modules` are those that had been imported when the loop began.
+    `modules` are those that had been imported when the loop began. `in_bulk` gives the path of
+    an item of a container that is too large for the census to have entered it.
     """
 
-    def __init__(self, sampler: Sampler, modules: Collection[str], *, whole: bool) -> None:
+    def __init__(
+        self,
+        sampler: Sampler,
+        modules: Collection[str],
+        census: Census,
+        *,
+        whole: bool,
+        in_bulk: Callable[[Any], Path | None] = lambda _: None,
+        is_for_digest: bool = False,
+    ) -> None:
+        self._census, self._in_bulk, self._is_for_digest = census, in_bulk, is_for_digest
         self._sampler, self._saved, self._modules = sampler, sampler.saved, modules
         self._whole = whole
         self._written: dict[int, tuple[Node, Any]] = {}  # It holds the values, so no id is reused.
@@ -98,6 +113,11 @@ class Encoder:
             del self._path_of  # A cycle would keep the program's values.
 
     def _node(self, value: Any) -> Node:
+        if type(value) is int and value > _LEAST_ADDRESS:  # It may be an object's `id`.
+            if value in self._saved.names:
+                return ["address", ["state", self._saved.names[value]]]
+            if known := self._census.at_address(value):
+                return ["address", ["first", known.path]]
         if (node := plain_node(value)) is not NOT_PLAIN:
             return node
         kind = type(value)
@@ -105,6 +125,8 @@ class Encoder:
             return self._items(value)
         if kind is Elements:
             return self._elements(self._sampler.readable(value.array))
+        if kind is Cells:
+            return self._node(parts_of_table(value.table))
         if kind is containers.Drawn:
             return self._node(value.state)
         if kind in (tuple, frozenset):
@@ -124,7 +146,8 @@ class Encoder:
             return self._written[id(value)][0]
         number = len(self._written) - self._before
         self._written[id(value)] = ["same", self._label, number], value
-        return ["new", number, *self._new(value)]
+        shared = ["shared", path] if (path := self._in_bulk(value)) else []
+        return ["new", number, *shared, *self._new(value)]
 
     def _items(self, items: Items) -> list[Node]:
         return ["items", self._nodes(items), *(items.layout() if self._whole else ())]
@@ -187,6 +210,14 @@ class Encoder:
             return [value.__reduce__()[0].__name__, self._node(source), index]
         if reader and (kind in (*iterators.LAYOUTS, *streams.FILES, *QUEUES, *_IN_MEMORY)):
             return [*self._blank(value), self._pairs(reader.read(value, self._saved).values)]
+        if kind is GeneratorType and value.gi_code.co_qualname == "tqdm.__iter__" and reader:
+            parts = reader.read(value, self._saved).values  # Its items go on, with no bar.
+            (inner,) = (x for key, x in parts.items() if key.startswith(running.FOR))
+            return self._new(inner)
+        if kind not in BASES and (recipe := recipe_of(value)):
+            name, arguments = recipe
+            is_step = name == STEP and self._is_for_digest  # Each rank has its own metrics.
+            return ["made", name, self._node(arguments[:1] if is_step else arguments)]
         return self._object(value)
 
     def _blank(self, value: Any) -> list[Node]:

@@ -16,6 +16,8 @@ Span = tuple[tuple[int, int], tuple[int, int]]  # Of source, by line and column.
 _DEAD_END = re.compile("RETURN_|RAISE_|RERAISE|JUMP_(FOR|BACK)WARD")
 _UNPACKING = re.compile("UNPACK_|STORE_|EXTENDED_ARG")
 _ITERATOR_BELOW = {"FOR_ITER": 1, "SEND": 2}  # How far below the top of the stack it lies.
+_CANNOT_RAISE = re.compile("STORE_(FAST|NAME|GLOBAL|DEREF)|UNPACK_|LOAD_CONST|NOP|EXTENDED_ARG")
+_BLOCK = -1  # In place of a loop's head, for what a `with` or an `except` keeps on the stack.
 _OF_A_VARIABLE = re.compile("_(FAST|NAME|GLOBAL|DEREF)(?!_AND_CLEAR)")
 
 
@@ -54,8 +56,13 @@ def temporaries(code: CodeType, offset: int, flags: frozenset[str]) -> frozenset
     """
     listing = _listing(code)
     places = {each.offset: place for place, each in enumerate(listing)}
-    uses, jumps = list(map(_uses, listing)), {*dis.hasjrel, *dis.hasjabs}
-    start = max(place for at, place in places.items() if at <= offset) + 1
+    uses, jumps = _own_uses(listing), {*dis.hasjrel, *dis.hasjabs}
+    start, handlers = place_at(code, offset) + 1, _handlers(code)
+    swallows = "suppress" in code.co_names
+
+    def caught(place: int) -> set[tuple[int, bool | None]]:
+        may_raise = place in handlers and not _CANNOT_RAISE.match(listing[place].opname)
+        return {(places[handlers[place].target], None)} if may_raise else set()
 
     tests = dict(_tests(listing, uses))
     inner = (x for each in code.co_consts if isinstance(each, CodeType) for x in _set_outside(each))
@@ -63,6 +70,7 @@ def temporaries(code: CodeType, offset: int, flags: frozenset[str]) -> frozenset
 
     def reached(unless_set: str = "", flag: str = "") -> Iterator[int]:
         todo: list[tuple[int, bool | None]] = [(start, None)]  # With the flag's value, if known.
+        todo += caught(start - 1)
         seen = set(todo)
         for place, known in todo:
             yield place
@@ -75,6 +83,9 @@ def temporaries(code: CodeType, offset: int, flags: frozenset[str]) -> frozenset
                     jumps_if = tests[place][1]
                     ways = (places[each.argval], jumps_if), (place + 1, not jumps_if)
                     following = {way for way in ways if value in (None, way[1])}
+                if each.opname == "WITH_EXCEPT_START" and not swallows:
+                    following = set()
+                following |= caught(place)
                 todo += following - seen
                 seen |= following
 
@@ -107,6 +118,34 @@ def names_read(code: CodeType, offset: int, but: tuple[Span, ...] = ()) -> froze
     return frozenset([*attributes, *variables])
 
 
+def _own_uses(listing: list[dis.Instruction]) -> list[list[tuple[str, str]]]:
+    """From Python 3.12 on, a comprehension's variable hides its namesake in the same code."""
+    uses = list(map(_uses, listing))
+    for head, hides in enumerate(listing):
+        if hides.opname == "LOAD_FAST_AND_CLEAR" and (at := hides.positions):
+            line, last, column, end = (each or 0 for each in at)
+            for place, each in enumerate(listing[head:], head):
+                if _lies_in(each, [((line, column), (last, end))]):
+                    verbs = ["STORE"] if each.positions == at else ["STORE", "LOAD"]
+                    hidden = [(verb, hides.argval) for verb in verbs]
+                    uses[place] = [use for use in uses[place] if use not in hidden]
+    return uses
+
+
+def may_be_unbound(code: CodeType, name: str) -> bool:
+    """From Python 3.12 on, code that never deletes a variable may load it with no check."""
+    checks = "DELETE_FAST", "LOAD_FAST_CHECK"
+    has_check = any(each.opname in checks and each.argval == name for each in _listing(code))
+    return has_check or sys.version_info < (3, 12)
+
+
+def names_between(code: CodeType, start: int, end: int) -> set[str]:
+    """The variables and attributes that the code between these offsets uses."""
+    between = [each for each in _listing(code) if start < each.offset < end]
+    names = {each.argval for each in between if each.opcode in dis.hasname}
+    return names.union(name for each in between for _, name in _uses(each))
+
+
 def _lies_in(instruction: dis.Instruction, spans: Iterable[Span]) -> bool:
     at = instruction.positions or dis.Positions()
     return any(first <= (at.lineno or 0, at.col_offset or 0) < end for first, end in spans)
@@ -125,7 +164,7 @@ class OpenLoop(NamedTuple):
 def open_loops(code: CodeType, offset: int) -> tuple[OpenLoop, ...]:
     """Those of code that waits at `offset`, the outermost first."""
     listing = _listing(code)
-    here = max(place for place, each in enumerate(listing) if each.offset <= offset)
+    here = place_at(code, offset)
     heads = [place for place, each in enumerate(listing) if each.opname in _ITERATOR_BELOW]
 
     def targets(head: int) -> tuple[str, ...]:
@@ -134,8 +173,37 @@ def open_loops(code: CodeType, offset: int) -> tuple[OpenLoop, ...]:
 
     return tuple(
         OpenLoop(depth, heads.index(head), targets(head), head == here)
-        for depth, head in _iterators(code).get(here, {}).items()
+        for depth, head in _stacks(code).get(here, _Stack(0, {})).heads.items()
+        if head != _BLOCK
     )
+
+
+@cache
+def place_at(code: CodeType, offset: int) -> int:
+    """The instruction that is running. Python 3.11 may make a call in the one before its own."""
+    listing = _listing(code)
+    here = max(place for place, each in enumerate(listing) if each.offset <= offset)
+    while listing[here].opname in ("PRECALL", "EXTENDED_ARG"):
+        here += 1
+    return here
+
+
+def instruction_at(code: CodeType, offset: int) -> dis.Instruction:
+    return _listing(code)[place_at(code, offset)]
+
+
+def result_depth(code: CodeType, offset: int) -> int:
+    """Where the running instruction's own values begin on the stack."""
+    each = instruction_at(code, offset)
+    before = _stacks(code).get(place_at(code, offset), _Stack(0, {})).depth
+    return before + min(0, dis.stack_effect(each.opcode, each.arg, jump=False)) - 1
+
+
+@cache
+def operands(code: CodeType, offset: int) -> tuple[int, ...]:
+    """The depths of what the statement has computed so far, as `k` in `k += train_epoch()`."""
+    heads = _stacks(code).get(place_at(code, offset), _Stack(0, {})).heads
+    return tuple(depth for depth in range(result_depth(code, offset)) if depth not in heads)
 
 
 def yields_before(code: CodeType, offset: int) -> int:
@@ -143,19 +211,38 @@ def yields_before(code: CodeType, offset: int) -> int:
     return sum(each.opname == "YIELD_VALUE" and each.offset <= offset for each in _listing(code))
 
 
+class _Stack(NamedTuple):
+    depth: int
+    heads: dict[int, int]  # The depths that hold an iterator, each with its loop's head.
+
+
 @cache
-def _iterators(code: CodeType) -> dict[int, dict[int, int]]:
-    """For each place, the depths of the stack that hold an iterator, each with its loop's head."""
-    listing, handlers = _listing(code), vars(dis.Bytecode(code))["exception_entries"]
+def _handlers(code: CodeType) -> dict[int, Any]:
+    """The entry of the table of exceptions for each place that has one."""
+    entries = vars(dis.Bytecode(code))["exception_entries"]
+    by_offset = {at: each for each in entries for at in range(each.start, each.end, 2)}
+    places = enumerate(_listing(code))
+    return {place: by_offset[each.offset] for place, each in places if each.offset in by_offset}
+
+
+@cache
+def _stacks(code: CodeType) -> dict[int, _Stack]:
+    """The stack before each place."""
+    listing, handlers = _listing(code), _handlers(code)
     places = {each.offset: place for place, each in enumerate(listing)}
     first = next(place for place, each in enumerate(listing) if each.opname == "RESUME")
-    found: dict[int, dict[int, int]] = {}
+    found: dict[int, _Stack] = {}
     todo: list[tuple[int, int, dict[int, int]]] = [(first, 0, {})]
     for place, depth, before in todo:
         if place in found:
             continue
         each = listing[place]
-        found[place] = held = {at: head for at, head in before.items() if at < depth}
+        held = {at: head for at, head in before.items() if at < depth}
+        found[place] = _Stack(depth, held)
+        if each.opname in ("BEFORE_WITH", "BEFORE_ASYNC_WITH", "PUSH_EXC_INFO"):
+            held[depth - 1] = _BLOCK
+        elif each.opname == "LOAD_SPECIAL" and each.argrepr.endswith("exit__"):
+            held[depth - 2] = held[depth - 1] = _BLOCK
         if each.opname in _ITERATOR_BELOW:
             held[depth - _ITERATOR_BELOW[each.opname]] = place
         if not _DEAD_END.match(each.opname):
@@ -164,7 +251,7 @@ def _iterators(code: CodeType) -> dict[int, dict[int, int]]:
             effect = dis.stack_effect(each.opcode, each.arg, jump=True)
             rest = {at: head for at, head in held.items() if head != place}
             todo += [(places[each.argval], depth + effect, rest)]
-        for handler in (x for x in handlers if x.start <= each.offset < x.end):
+        if handler := handlers.get(place):
             rest = {at: head for at, head in held.items() if at < handler.depth}
             todo += [(places[handler.target], handler.depth + handler.lasti + 1, rest)]
     return found

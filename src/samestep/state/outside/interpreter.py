@@ -11,7 +11,8 @@ import sysconfig
 from types import CodeType, FrameType
 from typing import Any
 
-_FRAME_HEADER = {(3, 11): 9, (3, 12): 9, (3, 13): 9}  # The words of `_PyInterpreterFrame`.
+# The words of `_PyInterpreterFrame`.
+_FRAME_HEADER = {(3, 11): 9, (3, 12): 9, (3, 13): 9, (3, 14): 10}
 _WORD = 8
 IS_KNOWN = (
     sys.version_info[:2] in _FRAME_HEADER
@@ -62,20 +63,38 @@ class Word:
             ctypes.pythonapi.Py_DecRef(ctypes.py_object(old))
 
 
+class _TaggedWord(Word):
+    """From Python 3.14 on, the last bit of a frame's word says that it does not own its object."""
+
+    @property
+    def number(self) -> int:
+        return 0 if (bits := self._memory.value) & 2 else bits & ~1  # The other marks a number.
+
+    @number.setter
+    def number(self, number: int) -> None:
+        if self.number:  # Any running frame may have borrowed the old object, so it must live on.
+            ctypes.pythonapi.Py_IncRef(ctypes.py_object(self.held))
+        self._memory.value = number or 1
+
+
 def field(value: object, index: int) -> Word:
     """The word at this index after the object's header."""
     offset = object.__basicsize__ + index * _WORD
-    assert offset < type(value).__basicsize__
+    if not object.__basicsize__ <= offset < type(value).__basicsize__:
+        raise CannotSave
     return Word(id(value) + offset)
 
 
 def item_of(items: tuple[Any, ...], index: int) -> Word:
-    return Word(id(items) + tuple.__basicsize__ + range(len(items))[index] * _WORD)
+    if type(items) is not tuple or not 0 <= index < len(items):
+        raise CannotSave
+    return Word(id(items) + tuple.__basicsize__ + index * _WORD)
 
 
 def copy_fields(target: object, source: object) -> None:
     """Both are of one type, whose fields are all numbers."""
-    assert type(target) is type(source)
+    if type(target) is not type(source):
+        raise CannotSave
     for index in range((type(source).__basicsize__ - object.__basicsize__) // _WORD):
         field(target, index).number = field(source, index).number
 
@@ -88,5 +107,7 @@ def slot_names(code: CodeType) -> list[str]:
 
 def slot(frame: FrameType, index: int) -> Word:
     """The frame must be one of this thread's, or that of a paused generator."""
-    inner = field(frame, 1).number
-    return Word(inner + (_FRAME_HEADER[sys.version_info[:2]] + index) * _WORD)
+    if not 0 <= index < len(slot_names(frame.f_code)) + frame.f_code.co_stacksize:
+        raise CannotSave
+    address = field(frame, 1).number + (_FRAME_HEADER[sys.version_info[:2]] + index) * _WORD
+    return _TaggedWord(address) if sys.version_info >= (3, 14) else Word(address)

@@ -18,6 +18,12 @@ def is_a(value: Any, kinds: Any) -> bool:
     return issubclass(type(value), kinds)
 
 
+def is_of(value: Any, package: str, *classes: str) -> bool:
+    """Like `is_a`, for classes of a package that need not be imported."""
+    named = (each for each in type(value).__mro__ if each.__name__ in classes)
+    return any(str(each.__module__).partition(".")[0] == package for each in named)
+
+
 def is_scratch(value: Any) -> bool:
     mark = getattr_static(value, "samestep_scratch", None)
     return mark is not None and mark is not False

@@ -53,7 +53,7 @@ class Links:
         """Takes another rank's links, for the variables that named the state's values here too."""
         given = msgspec.convert(json.loads(text or "[]"), list[Change])
         restore = Restore(self._census, roots, saved)
-        restore.prepare(list(filter(self.is_link, given)), are_own=False)
+        restore.prepare(list(filter(self.is_link, given)))
         restore.apply()
 
     def is_link(self, change: Change) -> bool:

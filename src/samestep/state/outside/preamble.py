@@ -19,8 +19,10 @@ from samestep.state.outside import clocks
 from samestep.state.outside.census import Census, Known, Opened, Path
 from samestep.state.outside.changes import Change
 from samestep.state.outside.kinds import is_own_code
+from samestep.state.outside.modules import ROOT
 from samestep.state.outside.parts import containers, objects
 from samestep.state.outside.parts.base import CONTENT, Elements
+from samestep.state.outside.parts.tables import Cells
 from samestep.state.outside.plain import NOT_PLAIN, plain_node
 from samestep.state.outside.roots import find_roots
 from samestep.state.outside.samples import Sampler
@@ -80,13 +82,13 @@ def _variable(path: Path) -> str:
 def _samples(values: dict[Any, Any]) -> Iterable[tuple[Path, object, int]]:
     """Each with its path and its place. An array needs no place, as no other is alike by chance."""
     sampler, (roots, covered) = Sampler(Saved(values)), find_roots({})
-    first = [(root.value, Known((key,), root.kind)) for key, root in roots.items()]
+    first = [(root.value, Known((key,), root.kind)) for key, root in roots.items() if key != ROOT]
     reached, parts = Census().walk(first, sampler.saved, covered)
     owners = {known: value for value, known in reached}
     weights = (x for x in owners if type(x.kind) is objects.Weight)
     parts += ((x, CONTENT, Elements(owners[x]), None) for x in weights)
     for known, key, item, leaves in parts:
-        if known.was_held or type(item) is containers.Drawn:
+        if known.was_held or type(item) in (containers.Drawn, Cells):
             continue
         if leaves is None:
             with suppress(Exception):  # The program's objects may be in any condition.

@@ -7,13 +7,14 @@ The first step is followed through plain assignments and arguments, by name.
 import ast
 import linecache
 import sys
-from collections.abc import Iterator
-from functools import cache
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator
+from functools import cache, cached_property
+from itertools import product
 from types import CodeType
 
 from samestep.state.outside.frames import Span, running_frames
 from samestep.state.outside.kinds import attributes_of
-from samestep.state.outside.roots import Relative
 from samestep.system.own_code import is_own, is_own_file
 
 _FUNCTIONS = ast.FunctionDef, ast.AsyncFunctionDef
@@ -30,29 +31,139 @@ def _follow(codes: list[CodeType]) -> set[Place]:
     scopes = [(scope, each[0]) for each in files.values() for scope in each.values()]
     firsts: set[Place] = {(None, "first_step")}
     copies = [pair for scope, module in scopes for pair in _copies(scope, module, scopes)]
+    nodes = ((node, *each) for each in scopes for node in nodes_of(each[0]))
+    moved = {place_of(target, *at) for node, *at in nodes if (target := _advanced_by(node))}
+    copies = [pair for pair in copies if pair[0] not in moved]
     while more := {target for target, source in copies if source in firsts} - firsts:
         firsts |= more
     return firsts
 
 
-def relative_counts() -> Relative:
-    """For each function of the program that is running."""
-    codes = _running()
-    if not any("first_step" in _source(code) for code in codes):
-        return {}
-    firsts = _follow(codes)
-    found = {}
-    for code in codes:
-        own = scopes_in(_source(code))
-        scope = own.get(0 if code.co_name == "<module>" else code.co_firstlineno)
-        found[code] = frozenset(
-            one.id
-            for node in (ast.walk(scope) if scope else ())
-            if scope and type(node) is ast.BinOp and type(node.op) is ast.Add
-            for one, other in ((node.left, node.right), (node.right, node.left))
-            if type(one) is ast.Name and place_of(other, scope, own[0]) in firsts
-        )
-    return found
+def _advanced_by(node: ast.AST) -> ast.AST | None:
+    match node:
+        case ast.AugAssign(target):
+            return target
+        case ast.Assign([target], ast.BinOp() as value) if _word(target) in _operands(value):
+            return target
+    return None
+
+
+class FirstStep:
+    """What the running code does with `job.first_step`. Make it when the loop begins."""
+
+    def __init__(self) -> None:
+        codes = _running()
+        self.counts: dict[CodeType, frozenset[str]] = {}  # By function, the variables added to it,
+        self.attributes: set[str] = set()  # and the attributes and keys.
+        self._nodes: list[ast.AST] = []
+        self._firsts: set[str] = set()
+        if not any("first_step" in _source(code) for code in codes):
+            return
+        files, firsts = [scopes_in(text) for text in {*map(_source, codes)}], _follow(codes)
+        self._nodes = [node for scopes in files for node in ast.walk(scopes[0])]
+        self._firsts, added = {name for _, name in firsts}, set[Place]()
+        for scope, module in ((scope, each[0]) for each in files for scope in each.values()):
+            for node in nodes_of(scope):
+                terms = {place_of(each, scope, module) for each in _terms(node)}
+                added |= terms - firsts if terms & firsts else set()
+        self.attributes = {name for scope, name in added if name and scope is None}
+        for code in codes:
+            line = 0 if code.co_name == "<module>" else code.co_firstlineno
+            own = scopes_in(_source(code)).get(line)
+            self.counts[code] = frozenset(name for scope, name in added if own and scope is own)
+
+    @cached_property
+    def joined(self) -> set[tuple[str, str]]:
+        """Each word that is computed from it, with each other that arithmetic joins to that."""
+        firsts, found = self._spread(_operands), set[tuple[str, str]]()
+        for node in (each for each in self._nodes if type(each) is ast.BinOp):
+            left, right = _operands(node.left), _operands(node.right)
+            # A count of all steps, less the first, gives this process's.
+            is_since = type(node.op) is ast.Sub and _word(node.right) in firsts
+            found.update(product(left & firsts, right - firsts))
+            found.update(() if is_since else product(right & firsts, left - firsts))
+        return found
+
+    def may_reach(self, function: str) -> bool:
+        """Whether it may go into a call of this function."""
+        calls = (x for x in self._nodes if type(x) is ast.Call and _word(x.func) == function)
+        return any(_words(call) & self._swayed for call in calls)
+
+    @property
+    def may_choose(self) -> bool:
+        """Whether it may decide which loop the program enters."""
+        tests = (x.test for x in self._nodes if isinstance(x, ast.If | ast.While))
+        is_tested = any(_words(test) & self._swayed for test in tests)
+        return is_tested or self.may_reach("range") or self.may_reach("islice")
+
+    @cached_property
+    def _swayed(self) -> set[str]:
+        return self._spread(_words)
+
+    def _spread(self, words: Callable[[ast.AST], set[str]]) -> set[str]:
+        flows: list[tuple[str, set[str]]] = []
+        for node in self._nodes:
+            match node:
+                case ast.Assign([ast.Tuple(targets)], ast.Tuple(values)):
+                    flows += zip(map(_word, targets), map(words, values), strict=False)
+                case ast.Assign([ast.Tuple(targets)], value) | ast.Assign(targets, value):
+                    flows += ((_word(each), words(value)) for each in targets)
+                case ast.AugAssign(target, _, value) | ast.AnnAssign(
+                    target, _, ast.expr() as value
+                ):
+                    flows.append((_word(target), words(value)))
+                case ast.Call(function, values, keywords):
+                    flows += ((each.arg or "", words(each.value)) for each in keywords)
+                    for names in self._parameters.get(_word(function), ()):
+                        flows += zip(names, map(words, values), strict=False)
+        found = set(self._firsts)
+        while more := {target for target, used in flows if target and used & found} - found:
+            found |= more
+        return found
+
+    @cached_property
+    def _parameters(self) -> dict[str, list[list[str]]]:
+        found = defaultdict(list)
+        for each in (node for node in self._nodes if isinstance(node, _FUNCTIONS)):
+            found[each.name].append([x.arg for x in each.args.args if x.arg not in ("self", "cls")])
+        return found
+
+
+def _terms(node: ast.AST) -> list[ast.AST]:
+    """Those that a sum adds."""
+    match node:
+        case ast.BinOp(left, ast.Add(), right):
+            return _terms(left) + _terms(right)
+        case ast.BinOp(left, ast.Sub(), ast.Constant()):
+            return _terms(left)
+    return [node]
+
+
+def _word(node: ast.AST) -> str:
+    match node:
+        case ast.Name(word) | ast.Attribute(_, word) | ast.Subscript(_, ast.Constant(str(word))):
+            return word
+    return ""
+
+
+def _words(node: ast.AST) -> set[str]:
+    return set(map(_word, ast.walk(node))) - {""}
+
+
+def _operands(node: ast.AST) -> set[str]:
+    match node:
+        case ast.BinOp(left, _, right):
+            return _operands(left) | _operands(right)
+        case ast.Call(ast.Name("int" | "max" | "min" | "divmod"), values):
+            return set[str]().union(*map(_operands, values))
+    return {_word(node)} - {""}
+
+
+def uses_results(sources: Iterable[str]) -> bool:
+    """Whether the program does anything with what a `.result()` gives."""
+    nodes = [x for text in sources if ".result" in text for x in ast.walk(scopes_in(text)[0])]
+    dropped = {getattr(x.value, "func", None) for x in nodes if type(x) is ast.Expr}
+    return any(type(x) is ast.Attribute and x.attr == "result" for x in {*nodes} - dropped)
 
 
 def prints_in(code: CodeType) -> tuple[Span, ...]:

@@ -1,11 +1,12 @@
 """Gives a resumed program the data that its ranks carried when the checkpoint was written."""
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from typing import Any, NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from samestep.core.carried import NOTHING_SINCE
 from samestep.core.errors import DataError
@@ -14,6 +15,7 @@ from samestep.state.outside.census import Census, Known, Path, parts_of
 from samestep.state.outside.changes import Change, has_place
 from samestep.state.outside.decoding import Decoder
 from samestep.state.outside.kinds import is_a
+from samestep.state.outside.merging import Bases, merged
 from samestep.state.outside.parts import containers, kind_of, objects
 from samestep.state.outside.parts.base import CONTENT, PLACE, YIELD, Items, Kind
 from samestep.state.outside.parts.running import Generator, Gone
@@ -30,7 +32,7 @@ class Load(msgspec.Struct, array_like=True):
     since: int  # It lacks what the passes before this step did, since its worker began afresh.
     changes: list[Change]
     unsaved: list[str]
-    left: list[str]  # See `Search`.
+    left: list[str]  # The names of sinks. Version 0.5 left more than those.
     program: int = 0  # A digest of its source.
     borrowed: list[str] = []  # The names that it took from other ranks, and has not changed since.
     seal: bytes = b""  # Of all that comes before it, so it stays last. See `system.seals`.
@@ -75,26 +77,27 @@ class Share(NamedTuple):
 
 
 def share_of(saved: Sequence[bytes | None], rank: int) -> Share | None:
-    """A rank that has no whole data of its own gets each name on which the whole ranks agree."""
+    """A rank that the checkpoint lacks gets each name on which the oldest ranks agree."""
     given = {at: data for at, data in enumerate(saved) if data is not None}
     if not given:
         return None
-    own = read_load(given.get(rank, b""))
     heads = {at: _since(data) for at, data in given.items()}
     since = min(heads.values())
-    if heads.get(rank) == since:
+    if rank in given:
+        own = read_load(given[rank])
         return Share(own.changes, [], [], since, own.unsaved, own.left, own.program, own.borrowed)
     whole = list({bytes(given[at]): None for at, each in heads.items() if each == since})
     first = read_load(whole[0])
-    encode, mine = msgspec.msgpack.encode, own.by_name()
-    agreed, names = first.by_name(), {x.name for x in first.changes + own.changes if not x.is_quiet}
+    agreed, names = first.by_name(), {x.name for x in first.changes if not x.is_quiet}
     for other in map(read_load, whole[1:]):
         theirs = other.by_name()
-        agreed = {name: x for name, x in agreed.items() if encode(x) == encode(theirs.get(name))}
+        agreed = {
+            name: x for name, x in agreed.items() if _values(x) == _values(theirs.get(name, []))
+        }
         names.update(change.name for change in other.changes if not change.is_quiet)
-    agreed = {name: x for name, x in agreed.items() if not _are_apart(mine.get(name, []), x)}
+    agreed = {name: x for name, x in agreed.items() if not _is_a_share(x)}
     return Share(
-        [change for change in own.changes if change.name not in agreed],
+        [],
         [change for change in first.changes if change.name in agreed],
         sorted(names - agreed.keys()),
         since,
@@ -111,64 +114,95 @@ def _since(data: bytes) -> int:
     return read_load(data).since
 
 
-def _are_apart(part: list[Change], whole: list[Change]) -> bool:
-    """Whether a list is a rank's own: the step function fills it, or the two end otherwise."""
-    match part, whole:
-        case _, [Change(is_bodys=True, node=["items", *_])]:
+def _values(changes: list[Change]) -> bytes:
+    return msgspec.msgpack.encode([replace(change, base=None) for change in changes])
+
+
+def _is_a_share(changes: list[Change]) -> bool:
+    """Whether it is a list that the step function fills, with its own rank's records."""
+    match changes:
+        case [Change(is_bodys=True, node=["items", *_])]:
             return True
-        case [Change(node=["items", [*ours], *_])], [Change(node=["items", [*theirs], *_])]:
-            is_plain = b"\xa3new" not in msgspec.msgpack.encode(ours)
-            return is_plain and len(ours) < len(theirs) and ours[-1:] not in ([], theirs[-1:])
     return False
 
 
+class _Put(NamedTuple):
+    change: Change
+    owner: Any
+    kind: Kind
+    known: Known | None
+    item: Any
+    shape: Any  # See `Base`. This is the new process's.
+
+
 class Restore:
-    """Call `prepare` with each list of changes, and then `apply`."""
+    """Call `prepare` with the changes, and then `apply`. See `merged` for `is_relative`."""
 
-    def __init__(self, census: Census, roots: dict[str, Root], saved: Saved) -> None:
+    def __init__(
+        self,
+        census: Census,
+        roots: dict[str, Root],
+        saved: Saved,
+        is_relative: Callable[[str], bool] = bool,
+    ) -> None:
         self.restored: set[str] = set()
-        self.gone: set[str] = set()  # The program has no place for them any more.
         self.failed: set[str] = set()
-        self._census, self._saved = census, saved
-        self._finder = Finder(census, roots, saved)
+        self.overridden: set[str] = set()  # They began with other values than the saver's did.
+        self._saved, self._is_relative = saved, is_relative
+        self._finder, self._bases = Finder(census, roots, saved), Bases(census)
         self._decoders: list[Decoder] = []
-        self._ready: list[tuple[Change, Any, Kind, Known | None, Any]] = []
+        self._ready: list[_Put] = []
 
-    def prepare(self, changes: list[Change], *, are_own: bool, is_edited: bool = False) -> None:
+    def prepare(self, changes: list[Change], *, is_edited: bool = False) -> None:
         """Follows all paths now, since they lead through the program as it began."""
         self._decoders.append(decoder := Decoder(self._saved, self._finder.value_at))
         for change in changes:
-            owner, kind, known = None, None, None
             try:
-                owner, found, known = self._finder.find(change.path)
-                is_due = is_edited and change.was_there and not change.key.startswith("(")
-                if is_due and known and not has_place(owner, known, change.key):
-                    raise Gone
-                kind = found
-            except Gone:
-                self._note(self.failed if change.is_late else self.gone, change)
-            try:
-                item = decoder.decode(change.node, change.label)  # Others may refer to it.
+                item = decoder.decode(change.node, change.label)
+                self._prepare(change, item, is_edited=is_edited)
             except Exception:
-                self._note(self.failed if are_own and kind else self.gone, change)
-                continue
-            reading = known.readings.get(change.key) if known else None
-            if kind and not (reading and change.first_reading not in ("", repr(reading))):
-                self._ready.append((change, owner, kind, known, item))
+                self._note(self.failed, change)
+
+    def _prepare(self, change: Change, item: Any, *, is_edited: bool) -> None:
+        (owner, kind, known), key, shape = self._finder.find(change.path), change.key, None
+        if known:
+            is_due = is_edited and change.was_there and not key.startswith("(")
+            if is_due and not has_place(owner, known, key):
+                raise Gone
+            reading = known.readings.get(key)
+            if reading and change.first_reading not in ("", repr(reading)):
+                return
+            theirs = change.base or self._bases.of(owner, known, key)
+            ours = self._bases.check(theirs, owner, known, key)
+            is_place = key.startswith("(") and key not in (CONTENT, "(value)")
+            is_merged = (
+                is_place or theirs.shape != ours.shape or known.marks.get(key) == [change.node]
+            )
+            if theirs.first != ours.first and not is_merged:
+                self._note(self.overridden, change)
+            shape = ours.shape
+        self._ready.append(_Put(change, owner, kind, known, item, shape))
+
+    def leave_out(self, names: set[str]) -> None:
+        self._ready = [each for each in self._ready if each.change.name not in names]
+        self.failed -= names
+        self.overridden -= names
 
     def apply(self) -> None:
         # A generator that is run as far as its `yield` may draw from one of these.
         randoms = [x for x in self._saved.mutable.values() if generators.kind_of(x)]
         states = [generators.get_state(each) for each in randoms]
-        self._ready.sort(key=lambda each: {YIELD: 0, PLACE: 2}.get(each[0].key, 1))
+        self._ready.sort(key=lambda each: {YIELD: 0, PLACE: 2}.get(each.change.key, 1))
         self._guide_generators()
-        for change, owner, kind, known, item in self._ready:
+        for change, owner, kind, known, item, ours in self._ready:
             if type(kind) is objects.Weight and change.key == CONTENT and known:
                 known.kind = kind = containers.Tensor()
             try:
+                theirs = change.base.shape if change.base else None
+                item = merged(owner, change.key, item, theirs, ours, self._is_relative)
                 kind.put(owner, change.key, item)
-            except Exception as error:
-                self._note(self.gone if type(error) is Gone else self.failed, change)
+            except Exception:
+                self._note(self.failed, change)
                 continue
             self._note(self.restored, change)
             if known and not change.is_quiet:
@@ -180,7 +214,7 @@ class Restore:
 
     def _guide_generators(self) -> None:
         """A variable may choose the `yield`, by its first value or by its saved one."""
-        for change, owner, kind, _, item in self._ready:
+        for change, owner, kind, _, item, _ in self._ready:
             with suppress(Exception):  # `apply` sets each part again, and names what fails.
                 if type(kind) is Generator:
                     if change.key == YIELD and item is not None:

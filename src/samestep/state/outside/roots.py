@@ -2,14 +2,14 @@
 
 from collections import Counter
 from collections.abc import Mapping
-from itertools import islice, takewhile
+from itertools import takewhile
 from types import CodeType, FrameType
 from typing import Any, NamedTuple
 
+from samestep.state.outside import modules
 from samestep.state.outside.frames import open_loops, running_frames
 from samestep.state.outside.hooks import global_hooks
 from samestep.state.outside.interpreter import IS_KNOWN
-from samestep.state.outside.kinds import living
 from samestep.state.outside.parts import held, iterators, objects, process, running
 from samestep.state.outside.parts.base import HOOKS, Kind, Parts
 from samestep.state.outside.saved import Saved
@@ -18,7 +18,6 @@ from samestep.system.own_code import is_own
 
 Relative = Mapping[CodeType, frozenset[str]]  # See `running.Frame`.
 _LOOP = "samestep.worker.loop"
-_COUNTERS = enumerate, islice, zip, map
 _GLOBALS = objects.Globals()
 
 
@@ -51,7 +50,7 @@ def find_roots(
 
     # A checkpoint may be asked for while the step function waits for a result.
     stack = running_frames()
-    frames = list(takewhile(lambda x: x.f_globals.get("__name__") != _LOOP, stack))
+    frames = waiting_frames(stack)
     own = [frame for frame in frames if is_own(frame.f_code)]
     for frame in own:
         code = frame.f_code
@@ -70,7 +69,12 @@ def find_roots(
     add("process", Root(code_stack := process.Stack(own, is_in_body), process.Process()))
     roots |= {key: Root(code_stack, kind, ".".join(kind.name)) for key, kind in named.items()}
     add("state", Root(None, _OfState()))
+    roots[modules.ROOT] = Root(None, modules.Modules())
     return roots, covered
+
+
+def waiting_frames(stack: list[FrameType]) -> list[FrameType]:
+    return list(takewhile(lambda x: x.f_globals.get("__name__") != _LOOP, stack))
 
 
 def stack_of(roots: dict[str, Root]) -> process.Stack:
@@ -79,14 +83,11 @@ def stack_of(roots: dict[str, Root]) -> process.Stack:
 
 def _counters(frames: list[FrameType], relative: Relative) -> list[Any]:
     """No variable holds the count of an `enumerate` that the `for` itself has made."""
-    if not IS_KNOWN:
-        found = living(_COUNTERS[:3].__contains__)
-    else:
-        found = [
-            each
-            for frame in frames
-            for loop in open_loops(frame.f_code, frame.f_lasti)
-            if loop.waits and relative.get(frame.f_code, frozenset()).isdisjoint(loop.targets)
-            for each in iterators.wrapped_by(running.iterator_of(frame, loop).held)
-        ]
-    return [x for x in found if type(x) in _COUNTERS and iterators.wraps_the_loop(x)]
+    found = [
+        each
+        for frame in (frames if IS_KNOWN else ())
+        for loop in open_loops(frame.f_code, frame.f_lasti)
+        if loop.waits and relative.get(frame.f_code, frozenset()).isdisjoint(loop.targets)
+        for each in iterators.wrapped_by(running.iterator_of(frame, loop).held)
+    ]
+    return [x for x in found if type(x) in iterators.COUNTERS and iterators.wraps_the_loop(x)]

@@ -21,6 +21,7 @@ from samestep.state.jax import values as jax
 from samestep.state.outside.kinds import attributes_of, is_a
 from samestep.state.outside.parts import containers, kind_of, objects
 from samestep.state.outside.parts.base import BASES, Elements, Items
+from samestep.state.outside.parts.tables import Cells, is_table
 from samestep.state.outside.plain import NOT_PLAIN, plain_node
 from samestep.state.outside.saved import Saved
 from samestep.state.outside.set_tables import mark_of_table
@@ -85,11 +86,8 @@ class Sampler:
     def sample(self, value: Any) -> int:
         return xxhash.xxh3_64_intdigest(ascii(list(self._pieces(value))).encode())
 
-    def has_data(self, value: Any) -> bool:
-        """A list of threads is no more data than one thread."""
-        return any(is_data for is_data, _ in self._pieces(value))
-
     def _pieces(self, value: Any) -> Iterator[tuple[bool, Any]]:
+        """Checkpoints hold samples of the preamble, so the form of these pairs must stay."""
         todo = [value]
         for each in islice(todo, _MOST_VALUES):
             if type(each) in (str, bytes):
@@ -98,6 +96,10 @@ class Sampler:
                 yield each is not None, node
             elif type(each) is Elements:
                 yield True, self._of_array(each.array, whole=False)
+            elif type(each) is Cells:
+                yield True, each.table.shape
+            elif is_table(type(each)):
+                yield False, None
             elif type(each) is containers.Drawn:
                 yield True, self.digest(each.state)
             elif type(each) is Items or is_a(each, BASES):
@@ -128,6 +130,8 @@ class Sampler:
         def inside(each: Any) -> Any:
             if type(each) is Elements:
                 return self._of_array(each.array, whole=True)
+            if type(each) is Cells:
+                return each.for_digest()
             if type(each) in (Items, containers.Drawn):
                 return (each.shape(), each.all()) if type(each) is Items else each.state
             if is_a(each, tuple | frozenset):

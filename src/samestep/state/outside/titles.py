@@ -3,7 +3,7 @@
 from typing import Any, NamedTuple
 
 from samestep.state.outside.parts.base import CONTENT, HOOKS
-from samestep.state.outside.parts.running import FOR, LOOPS
+from samestep.state.outside.parts.running import FOR, LOOPS, OPERAND
 
 _LONGEST = 200
 
@@ -20,6 +20,8 @@ class Title(NamedTuple):
         if not self.full and key.startswith((FOR, LOOPS)):
             targets = key.removeprefix(FOR).rpartition(" ")[0]
             return f"the place in `for {targets}`" if targets else "the place in a `for`"
+        if not self.full and key.startswith(OPERAND):
+            return "the statement that waits for a step"
         if self.is_closed or (key.startswith(("(", "[")) and key != HOOKS):
             return self.name
         name = f"{self.full}.{key}".removeprefix(".").removesuffix("(buffer)")

@@ -17,6 +17,8 @@ from samestep.core.errors import Exit
 
 _STOPPING = {SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGXCPU}
 _has_agent = _terminated = False
+_unread: set[int] = set()
+_handlers: dict[int, Any] = {}
 
 
 class Stopped(SystemExit):
@@ -67,13 +69,20 @@ def _pipe() -> tuple[int, int]:
     return reader, writer
 
 
+def handlers_that_ran() -> list[Any]:
+    with suppress(BlockingIOError):
+        _unread.update(numbers := os.read(_pipe()[0], 1 << 16))
+        _handlers.update({x: signal.getsignal(x) for x in _STOPPING.union([SIGALRM]) & {*numbers}})
+    return list(_handlers.values())
+
+
 class Signals:
     """Only the main thread can handle signals. If the loop is in another, this sees none."""
 
     def __init__(self) -> None:
         self._seen: set[int] = set()
         self._held: Any = None  # The program's own handler of SIGTERM.
-        self._reader = listen()
+        listen()
         self.pass_ended()
 
     def pass_ended(self) -> None:
@@ -98,10 +107,10 @@ class Signals:
                 signal.raise_signal(SIGTERM)
 
     def _read(self) -> None:
-        with suppress(BlockingIOError):
-            numbers = set(os.read(self._reader, 1 << 16))
-            hidden = signal.getsignal(SIGTERM) is _note_sigterm  # The program has not seen it.
-            self._seen |= numbers - {SIGTERM} if hidden else numbers
+        handlers_that_ran()
+        hidden = signal.getsignal(SIGTERM) is _note_sigterm  # The program has not seen it.
+        self._seen |= _unread - {SIGTERM} if hidden else _unread
+        _unread.clear()
 
 
 def _in_main_thread() -> bool:

@@ -18,7 +18,12 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from samestep.state.outside.effects.libraries import is_harmless, may_be_assigned, only_computes
+from samestep.state.outside.effects.libraries import (
+    is_harmless,
+    may_be_assigned,
+    only_computes,
+    sets_up,
+)
 from samestep.state.outside.effects.loop import Loop
 from samestep.state.outside.effects.source import FUNCTIONS, Source, last_word
 from samestep.state.outside.kinds import attributes_of, is_a, is_own_code, is_scratch
@@ -63,11 +68,15 @@ class Calls:
         self._source, self._loop, self._variables, self._held = source, loop, variables, held
         self._meanings: dict[ast.AST, list[Meaning]] = {}
 
-    def first_unseen(self, code: Iterable[ast.AST], outlets: Container[str]) -> str:
-        """What in this code may leave something unseen. It is the same in each process."""
-        seen, found = set(code), set[str]()
+    def first_unseen(
+        self, code: Iterable[ast.AST], outlets: Container[str]
+    ) -> tuple[str, set[str]]:
+        """What in this code may leave something unseen, and the words that it assigns."""
+        seen, found, assigned = set(code), set[str](), set[str]()
         todo = list(seen)
         for node in (x for each in todo for x in self._loop.walk(each)):
+            if type(getattr(node, "ctx", None)) is ast.Store:
+                assigned.add(self._source.target(node)[1])
             if self._sets_a_library(node):
                 found.add(f"{ast.unparse(node)} =")
             for called, meaning in self._called_by(node):
@@ -78,7 +87,7 @@ class Calls:
                 elif not _is_seen(meaning, called, is_used=is_used) or self._is_in_memory(meaning):
                     is_sent = isinstance(meaning, Library) and meaning.name in outlets
                     found.update(() if is_sent else [f"{ast.unparse(called)}()"])
-        return min(found, default="")
+        return min(found, default=""), assigned
 
     def _is_in_memory(self, meaning: Meaning | None) -> bool:
         """What is written to such a database is no output."""
@@ -174,6 +183,8 @@ class Calls:
                 whole = f"{module}.{name}" if module else name if other else name.partition(".")[0]
                 if whole in sys.modules:
                     return self._of_value(sys.modules[whole])
+                if module in sys.modules and is_own_code(home := sys.modules[module]):
+                    return self._attribute(Own(home), name)
                 own = self._source.given.get((None, name), ())
                 return [x for x in own if isinstance(x, FUNCTIONS)] or [Library(whole)]
             case ast.Lambda() | ast.FunctionDef() | ast.AsyncFunctionDef():
@@ -278,12 +289,14 @@ class Calls:
 
 
 def _is_seen(meaning: Library | Own | None, called: ast.expr, *, is_used: bool) -> bool:
-    if last_word(called) in ("__enter__", "enter_context"):  # It lasts beyond the pass.
+    if sets_up(meaning.name if isinstance(meaning, Library) else "", last_word(called)):
         return False
     if meaning is not None:
         return isinstance(meaning, Own) or is_harmless(meaning.name, is_used=is_used)
     # Nothing shows whose method it is, as with an argument that a library gives to a callback.
     torch, word = imported_torch(), last_word(called)
     kinds = *_OF_DATA, *((torch.Tensor, torch.nn.Module, torch.optim.Optimizer) if torch else ())
+    if word.startswith(("set_description", "set_postfix")):  # Of a bar that this rank lacks.
+        return True
     is_known = any(hasattr(each, word) for each in kinds) or only_computes(word, is_used=is_used)
     return type(called) is ast.Attribute and is_known

@@ -71,6 +71,13 @@ def is_harmless(name: str, *, is_used: bool) -> bool:
     return package in _COMPUTING and ("()" in name or only_computes(word, is_used=is_used))
 
 
+def sets_up(name: str, word: str) -> bool:
+    """Whether later passes need what this call leaves in the process, if only for their output."""
+    lasting = "__enter__", "enter_context", "addHandler", "basicConfig", "add_task"
+    is_a_run = (package_of(name), word) in (("wandb", "init"), ("mlflow", "start_run"))
+    return word in lasting or is_a_run or name in ("os.open", "posix.open", "os.dup", "os.pipe")
+
+
 def package_of(name: str) -> str:
     return re.split(r"\W", name.lstrip("_"))[0]
 

@@ -9,6 +9,7 @@ import ast
 import linecache
 import re
 import sys
+from collections import defaultdict
 from collections.abc import Iterator, Mapping
 from types import CodeType, FrameType, FunctionType, ModuleType
 from typing import Any
@@ -37,6 +38,7 @@ class LostEffects:
 
     def __init__(self, held: Mapping[str, Named]) -> None:
         self.names: set[str] = set()
+        self.deciders: dict[str, set[str]] = defaultdict(set)  # Of each word's assignment.
         self.has_left = False  # Whether the program has left its loop.
         self._held = held
         self._source = Source({})
@@ -68,7 +70,10 @@ class LostEffects:
         outlets = Outlets(self._source, self._loop, calls)
         for change in (changes[key] for key in changes.keys() - self._judged):
             places = self._places(change, search.owners[change.path][0], scopes)
-            if call := calls.first_unseen(self._decided_by(places, change.name), outlets):
+            call, assigned = calls.first_unseen(self._decided_by(places, change.name), outlets)
+            for word in assigned:
+                self.deciders[word].add(change.name)
+            if call:
                 self.names.add(f"{EFFECT}`{call[-_LONGEST:]}` behind {listed([change.name])}")
         if has_run and not self._knows_places:
             moved = lost_places(self._source, self._loop, calls)

@@ -99,11 +99,11 @@ class Source:
     def _set_by(self, guard: Guard) -> Iterator[Place]:
         for node in (x for each in guard.decides for x in ast.walk(each)):
             if type(getattr(node, "ctx", None)) is ast.Store:
-                yield self._target(node)
+                yield self.target(node)
             elif isinstance(node, ast.Return | ast.Yield):
                 yield _result(self.scope_of(node))
 
-    def _target(self, node: ast.AST) -> Place:
+    def target(self, node: ast.AST) -> Place:
         match node:
             case ast.Subscript(slice=ast.Constant(str(key))):
                 return None, key
@@ -155,7 +155,7 @@ class Source:
 
     def _unpacked(self, target: ast.expr, value: ast.expr) -> Iterator[tuple[Place, ast.expr]]:
         if not isinstance(target, ast.Tuple | ast.List):
-            yield self._target(target), value
+            yield self.target(target), value
             return
         values = [value] * len(target.elts)
         match value:

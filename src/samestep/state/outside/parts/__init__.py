@@ -30,7 +30,15 @@ from typing import Any
 import numpy as np
 
 from samestep.state.outside.kinds import has_state_dict, is_a, is_own_code, is_scratch
-from samestep.state.outside.parts import containers, foreign, iterators, objects, running, streams
+from samestep.state.outside.parts import (
+    containers,
+    foreign,
+    iterators,
+    objects,
+    running,
+    streams,
+    tables,
+)
 from samestep.state.outside.parts.base import Kind
 from samestep.state.tensors import imported_torch
 from samestep.system.own_code import is_own
@@ -75,6 +83,7 @@ def _kind(kind: type) -> Kind | None:
         (issubclass(kind, bytearray | ArrayType), containers.Buffer()),
         (issubclass(kind, np.ndarray), containers.Array()),
         (torch and kind in (torch.Tensor, torch.nn.Parameter), containers.Tensor()),
+        (tables.is_table(kind), tables.Table()),
         (kind in randoms, containers.Random()),
         (kind is iterators.RANGE, iterators.Range()),
         (kind in iterators.INDEXED, iterators.Indexed()),

@@ -1,7 +1,7 @@
 """A value of the program's as named parts, each of which can be read and set."""
 
 from collections import OrderedDict, deque
-from collections.abc import Collection, Mapping
+from collections.abc import Collection
 from dataclasses import dataclass, field
 from itertools import islice
 from typing import Any, NamedTuple
@@ -94,8 +94,6 @@ class Parts:
     quiet: Collection[str] = ()  # Those of `values` that are saved, but neither named nor refused.
     private: Collection[str] = ()  # Those of `quiet` that are saved only along with another part.
     is_librarys: bool = False  # Whether only its hooks are ever refused.
-    # For a part that may be no data, such as a thread, the parts that are wrong without it.
-    depend_on: Mapping[str, Collection[str]] = field(default_factory=dict)
 
 
 class Kind:

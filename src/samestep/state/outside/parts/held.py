@@ -34,6 +34,7 @@ from samestep.state.outside.parts.base import BASES, MOST_ITEMS, PLACE, Items, K
 from samestep.state.outside.parts.objects import named, set_attribute
 from samestep.state.outside.parts.process import Dotted, Stack, codes_in, dotted_names
 from samestep.state.outside.parts.running import Gone, variables
+from samestep.state.outside.parts.tables import is_table
 from samestep.state.outside.plain import NOT_PLAIN, plain_node
 from samestep.state.outside.saved import Saved
 
@@ -227,6 +228,6 @@ def _is_all_data(value: Any) -> bool:
                 todo += _contents(each).values()
             except Exception:  # A tokenizer with a part that is written in Python has no state.
                 return False
-        elif not containers.is_container(kind_of(each)):
+        elif not (containers.is_container(kind_of(each)) or is_table(type(each))):
             return False
     return len(todo) <= _MOST_VALUES

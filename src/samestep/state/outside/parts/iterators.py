@@ -2,6 +2,7 @@
 
 import gc
 import itertools
+import sys
 from collections import deque
 from itertools import chain, count, cycle, islice, repeat
 from operator import length_hint
@@ -37,6 +38,7 @@ LAYOUTS: dict[type, str] = {
     map: "to",
     zip: ".t",
 }
+COUNTERS = enumerate, islice, zip, map  # These may count the steps of a loop that they wrap.
 OTHER_WRAPPERS = {x for x in vars(itertools).values() if hasattr(x, "__next__")} - LAYOUTS.keys()
 _MOST_WRAPPED = 200  # The objects between a wrapper and the loop, with all that they hold.
 _SIZED = {RANGE, repeat, *SHRINKING, *INDEXED}
@@ -82,15 +84,7 @@ class Range(Kind):
         return Parts({PLACE: rest_of_range(value)})
 
     def put(self, value: Any, key: str, item: Any) -> None:
-        """The program may have made a shorter range for the steps that are left, or a longer one.
-
-        If it has done both, nothing shows how many items should come.
-        """
-        ours = rest_of_range(value)
-        if ours.stop == item.stop or len(ours) == len(item):
-            copy_fields(value, iter(item))
-        elif ours.start != item.start:
-            raise CannotSave
+        copy_fields(value, iter(item if type(item) is range else ()))
 
 
 class Indexed(Kind):
@@ -143,6 +137,8 @@ class Wrapper(Kind):
             self._move(value, item)
             return
         if key == _TAKEN:
+            if type(value) is not zip or any(each is ABSENT for each in item):
+                raise CannotSave
             for index, each in enumerate(item):  # Into the tuple that the `zip` is filling.
                 item_of(field(value, 2).held, index).held = each
             return
@@ -151,6 +147,10 @@ class Wrapper(Kind):
         fits = {"o": True, "l": type(item) is list} | dict.fromkeys("it", is_iterator(item))
         if index < 0 or not (letter.isupper() if item is ABSENT else fits[letter.lower()]):
             raise CannotSave
+        if type(value) is count and index == 1 and item is ABSENT:
+            field(value, 0).number = 0  # The largest number says that the object does the counting.
+        if letter == "l":
+            field(value, 2).number = 0  # The index must lie in the list.
         if letter == "t":
             sources = list(field(value, index).held)
             sources[at[0]] = item
@@ -160,11 +160,13 @@ class Wrapper(Kind):
     def _move(self, value: Any, numbers: tuple[int, ...]) -> None:
         if type(value) is cycle and not 0 <= numbers[0] < max(len(field(value, 1).held), 1):
             raise CannotSave
-        if type(value) is islice:  # As for a range, it has the same end or as many items left.
-            (_, stop, _, taken), ours = numbers, field(value, 2).number
-            if ours not in (-1, stop, stop - taken + field(value, 4).number):
-                raise CannotSave
-        places = (at for at, letter in enumerate(LAYOUTS[type(value)]) if letter == "n")
+        places = [at for at, letter in enumerate(LAYOUTS[type(value)]) if letter == "n"]
+        if len(numbers) != len(places) or any(type(each) is not int for each in numbers):
+            raise CannotSave
+        if not all(-sys.maxsize <= each <= sys.maxsize for each in numbers):
+            raise CannotSave
+        if type(value) is count and (numbers[0] == sys.maxsize) == (field(value, 1).held is ABSENT):
+            raise CannotSave
         for at, number in zip(places, numbers, strict=True):
             field(value, at).number = number
 

@@ -213,10 +213,10 @@ def _less_saved(owner: Any, attributes: dict[str, Any]) -> Parts:
         return Parts()
     sections = (x for key, x in listed.items() if type(x) is dict and key not in attributes)
     pairs = [pair for each in (listed, *sections) for pair in each.items()]
-    keys, ids = {key for key, _ in pairs}, {id(item) for _, item in pairs}
+    ids = {id(item) for _, item in pairs}
     words, found, quiet = saved_words(cast(Any, type(owner))), {}, set()
     for key, item in attributes.items():
-        if key.strip("_") in keys:
+        if key.strip("_") in listed:
             continue
         inner = item if type(item) is dict else attributes_of(item)
         is_in_part = not (has_state_dict(type(item)) or words.isdisjoint(inner))

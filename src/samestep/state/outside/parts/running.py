@@ -1,14 +1,21 @@
-"""The parts of a running function or a paused generator: its variables, and its `for` loops."""
+"""The parts of a running function or a paused generator: its variables, loops and operands."""
 
 import gc
 import sys
 import time
 from collections.abc import Collection
 from inspect import CO_OPTIMIZED
-from types import CellType, FrameType
+from types import BuiltinMethodType, CellType, FrameType, MethodType
 from typing import Any
 
-from samestep.state.outside.frames import OpenLoop, open_loops, temporaries, yields_before
+from samestep.state.outside.frames import (
+    OpenLoop,
+    may_be_unbound,
+    open_loops,
+    operands,
+    temporaries,
+    yields_before,
+)
 from samestep.state.outside.interpreter import ABSENT, IS_KNOWN, CannotSave, Word, slot, slot_names
 from samestep.state.outside.parts.base import FIXED, UNREADABLE, YIELD, Kind, Parts
 from samestep.state.outside.parts.iterators import is_iterator, wraps_the_loop
@@ -18,11 +25,12 @@ from samestep.system.own_code import is_own
 
 LOOPS = "(loops)"  # Which loops a frame is in. It cannot be set, but it may be the same by itself.
 FOR = "(for "
+OPERAND = "(operand "
 LONGEST_SKIP_S = 60.0  # A generator may never come to that `yield` again.
 
 
 def iterator_of(frame: FrameType, loop: OpenLoop) -> Word:
-    return slot(frame, len(slot_names(frame.f_code)) + loop.depth)
+    return on_stack(frame, loop.depth)
 
 
 def cells_of(frame: FrameType) -> dict[str, CellType]:
@@ -48,6 +56,28 @@ def _has_f_locals(frame: FrameType) -> bool:
 
 def _key(loop: OpenLoop) -> str:
     return f"{FOR}{', '.join(loop.targets)} {loop.depth})"
+
+
+def on_stack(frame: FrameType, depth: int) -> Word:
+    return slot(frame, len(slot_names(frame.f_code)) + depth)
+
+
+def _operands(frame: FrameType) -> dict[str, Any]:
+    found = {}
+    for depth in operands(frame.f_code, frame.f_lasti):
+        if type(item := on_stack(frame, depth).held) in (MethodType, BuiltinMethodType):
+            found[f"{OPERAND}{depth}){FIXED}"] = item.__self__, item.__name__  # It is bound anew.
+        elif item is not ABSENT:
+            found[f"{OPERAND}{depth})"] = item
+    return found
+
+
+def _set_operand(frame: FrameType, key: str, item: Any) -> None:
+    """The interpreter does not check the types of what it has begun to build."""
+    kinds = {type(_operands(frame)[key]), type(item)}
+    if item is ABSENT or (len(kinds) > 1 and kinds & {list, set, dict, tuple, str}):
+        raise CannotSave
+    on_stack(frame, int(key[len(OPERAND) : -1])).held = item
 
 
 class Frame(Kind):
@@ -81,12 +111,18 @@ class Frame(Kind):
             self._waited = skipped, loops
         found[LOOPS] = tuple(loop.number for loop in loops)
         found |= {_key(loop): iterator_of(value, loop).held for loop in loops}
-        return Parts(found, skipped=skipped, depend_on={_key(x): x.targets for x in loops})
+        depths = range(value.f_code.co_stacksize)  # An operand that has gone is no change.
+        skipped |= {f"{OPERAND}{at}){end}" for at in depths for end in ("", FIXED)}
+        if is_own(value.f_code) and not self.has_left:
+            found |= _operands(value)
+        return Parts(found, skipped=skipped)
 
     def put(self, value: Any, key: str, item: Any) -> None:
         if key == LOOPS:
             if item != tuple(loop.number for loop in self._loops(value)):
                 raise CannotSave
+        elif key.startswith(OPERAND):
+            _set_operand(value, key, item)
         elif key.startswith(FOR):
             if is_iterator(item):  # Otherwise that loop has ended, which `LOOPS` answers for.
                 (loop,) = (each for each in self._loops(value) if _key(each) == key)
@@ -97,10 +133,12 @@ class Frame(Kind):
             raise Gone
         elif cell := cells_of(value).get(key):
             Cell().put(cell, key, item)
-        elif IS_KNOWN:
+        elif key in value.f_code.co_cellvars + value.f_code.co_freevars:
+            raise CannotSave
+        elif item is not ABSENT or key not in variables(value) or may_be_unbound(value.f_code, key):
             slot(value, names.index(key)).held = item
-        elif item is not ABSENT:
-            value.f_locals[key] = item
+        else:
+            raise CannotSave
 
     def _loops(self, frame: FrameType) -> list[OpenLoop]:
         """Those that count something other than the job's steps."""
@@ -131,10 +169,9 @@ class Generator(Frame):
         parts.values.pop(LOOPS, None)
         if not is_own(value.gi_code):
             parts.values = {key: x for key, x in parts.values.items() if key.startswith(FOR)}
-        parts.values[YIELD] = at = yields_before(frame.f_code, frame.f_lasti)
+        parts.values[YIELD] = at = _yield_of(value)
         # One that has only come to its first `yield` would come there again by itself.
-        parts.quiet = parts.private = [YIELD] * (at == 1 == yields_before(frame.f_code, 1 << 30))
-        parts.depend_on = dict.fromkeys(parts.values, parts.values)
+        parts.quiet = parts.private = [YIELD] * (at == 1 == _yield_of(value, 1 << 30))
         return parts
 
     def put(self, value: Any, key: str, item: Any) -> None:
@@ -150,9 +187,15 @@ class Generator(Frame):
 
     def move_towards(self, value: Any, place: int) -> bool:
         """Takes one item, unless it is at that `yield`. Returns whether it has."""
-        if is_elsewhere := yields_before(value.gi_code, value.gi_frame.f_lasti) != place:
+        if is_elsewhere := _yield_of(value) != (place if is_own(value.gi_code) else min(place, 1)):
             next(value)
         return is_elsewhere
+
+
+def _yield_of(generator: Any, offset: int = 0) -> int:
+    """A bar has one `yield` for when it is shown and one for when it is hidden. They are alike."""
+    count = yields_before(generator.gi_code, offset or generator.gi_frame.f_lasti)
+    return count if is_own(generator.gi_code) else min(count, 1)
 
 
 class _Everything(frozenset[str]):

@@ -7,6 +7,7 @@ import os
 import stat
 import sys
 import threading
+from contextlib import suppress
 from queue import SimpleQueue
 from traceback import walk_stack
 from typing import Any
@@ -60,6 +61,11 @@ class File(Kind):
 
     def put(self, value: Any, key: str, item: Any) -> None:
         value.seek(item)
+
+    def form(self, value: Any) -> Any:
+        with suppress(AttributeError, ValueError):
+            return value.name
+        return None
 
 
 def _offset_of_next_line(file: Any) -> Any:

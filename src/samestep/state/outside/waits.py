@@ -1,0 +1,83 @@
+"""Where the program waits for a step. A new process is restored where it first does.
+
+If the saver waited elsewhere, the new process would run other code with its data.
+"""
+
+import linecache
+import math
+from collections import deque
+from collections.abc import Sequence
+from functools import reduce
+from inspect import CO_GENERATOR
+from itertools import chain, groupby, pairwise
+from types import CodeType, FrameType
+
+import numpy as np
+
+from samestep.core.entries import digest_of
+from samestep.state.outside.frames import instruction_at, names_between, open_loops, result_depth
+from samestep.state.outside.parts.iterators import wrapped_by
+from samestep.state.outside.parts.running import iterator_of, on_stack
+from samestep.system.own_code import is_own
+
+Waits = Sequence[tuple[CodeType, int]]  # Each running function of the program's, with its offset.
+
+_GATHERING = sum, list, tuple, set, dict, sorted, min, max, math.fsum, np.fromiter, deque, reduce
+
+
+def waits_of(frames: Sequence[FrameType]) -> Waits:
+    return [(each.f_code, each.f_lasti) for each in frames]
+
+
+def is_same(first: Waits, now: Waits) -> bool:
+    """Python has two copies of a `while`'s test, at one position in the source."""
+    return [(x[0], instruction_at(*x).positions) for x in first] == [
+        (x[0], instruction_at(*x).positions) for x in now
+    ]
+
+
+def mark_of(waits: Waits) -> int:
+    """It goes by the text of those lines, so it outlasts an edit of any other."""
+    found = []
+    for code, offset in waits:
+        at = instruction_at(code, offset).positions
+        lines = [x.strip() for x in linecache.getlines(code.co_filename)[: at and at.lineno]]
+        found.append((code.co_name, lines[-1:], lines and lines.count(lines[-1])))
+    return digest_of(found)
+
+
+def names_on_the_way(first: Waits, frames: Sequence[FrameType]) -> set[str] | None:
+    """Those that a new process uses before it hands its first step to the loop that now waits.
+
+    That is how `groupby` works, and a look at the first step that `chain` puts back. None if the
+    step would go to other code.
+    """
+    now, depth = waits_of(frames), len(first) - 1
+    loops = ((x, loop) for x in frames for loop in open_loops(x.f_code, x.f_lasti) if loop.waits)
+    inner = {type(x) for frame, loop in loops for x in wrapped_by(iterator_of(frame, loop).held)}
+    now = [each for each in now if is_own(each[0])]
+    if inner.isdisjoint([groupby, chain]) or not 0 <= depth < len(now):
+        return None
+    (code, start), (other, end) = first[depth], now[depth]
+    if code is not other or start > end or not is_same(first[:depth], now[:depth]):
+        return None
+    names = names_between(code, start, end)
+    names.update(*(names_between(called, 0, offset) for called, offset in now[depth + 1 :]))
+    return names.difference(*(x.targets for x in open_loops(code, start) if x.waits))
+
+
+def is_gathered_unseen(frames: Sequence[FrameType]) -> bool:
+    """Whether a library holds the passes' values so far, as in `sum(train(x) for x in steps)`."""
+    for caller, called in pairwise(frames):
+        code, offset = caller.f_code, caller.f_lasti
+        if not is_own(code):
+            yields = is_own(called.f_code) and called.f_code.co_flags & CO_GENERATOR
+            if yields and not code.co_flags & CO_GENERATOR and code.co_name != "__next__":
+                return True
+        elif instruction_at(code, offset).opname.startswith("CALL"):
+            depth = result_depth(code, offset)
+            # They may be stale, so they are only compared.
+            addresses = {on_stack(caller, at).number for at in (depth, depth + 1)}
+            if not addresses.isdisjoint(map(id, _GATHERING)):
+                return True
+    return False
