@@ -49,7 +49,7 @@ class Job:
         self.preamble.end()
         if run.snapshot is not None:
             self.state.restore(run.snapshot)
-        place = dict(rank=run.rank, step=run.first, program=run.program)
+        place = dict(rank=run.rank, size=run.size, step=run.first, program=run.program)
         place["reads"] = lambda: reached_by(self.function)
         run.carried = Carried(values, run.saved, preamble=self.preamble, **place)
         for run.step in range(run.first, 9):

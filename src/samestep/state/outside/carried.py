@@ -45,7 +45,7 @@ from samestep.state.outside.links import Links, as_text
 from samestep.state.outside.loop_words import words_of_loop
 from samestep.state.outside.parts import running
 from samestep.state.outside.parts.base import Elements
-from samestep.state.outside.parts.held import find_held, is_held
+from samestep.state.outside.parts.held import NATIVE, find_held, is_held
 from samestep.state.outside.preamble import Preamble, is_record
 from samestep.state.outside.relative import FirstStep, prints_in
 from samestep.state.outside.restoring import (
@@ -243,9 +243,10 @@ class Carried:
             is_number = is_a(item, int | float) and word == change.key
             if is_number and self._timings.has_number(change.name):
                 continue
-            # A rank may leave with a log of its step function, or timings.
+            # A rank may leave with a log of its step function, a tokenizer's state, or timings.
             is_log = (change.is_bodys or change.label in read) and word in self._only_printed
             is_log |= change.is_bodys and word not in self._wanted
+            is_log |= is_held(change.path) and (change.is_bodys or change.key.endswith(NATIVE))
             may_differ = is_log or self._timings.may_hold(change.name)
             parts[change.name] += (
                 [] if may_differ else [(change.label, self._digest(item, sampler))]

@@ -39,7 +39,7 @@ from samestep.state.outside.plain import NOT_PLAIN, plain_node
 from samestep.state.outside.saved import Saved
 
 _HELD = "held "  # The keys of these roots begin so.
-_NATIVE = "(native)"
+NATIVE = "(native)"
 _MOST_VALUES = 2000
 _CONSTANTS = type, Enum, Pattern, FunctionType, BuiltinFunctionType
 _MOVES = {("os", "read"), ("os", "readv"), ("os", "lseek")}
@@ -106,7 +106,7 @@ class Object(Named):
         name = key.rpartition(".")[2]
         if (owner := self._owners(value).get(key.removesuffix(name))) is None:
             raise Gone
-        owner.__setstate__(item) if name == _NATIVE else set_attribute(owner, name, item)
+        owner.__setstate__(item) if name == NATIVE else set_attribute(owner, name, item)
 
     def _owners(self, stack: Stack) -> dict[str, Any]:
         todo = [] if (top := self.find(stack)) is ABSENT else [("", top)]
@@ -196,7 +196,7 @@ def _has_native_state(value: Any) -> bool:
 def _contents(value: Any) -> dict[str, Any]:
     """A native state counts only as bytes. Any other is made anew, and so seems changed."""
     state = value.__getstate__() if _has_native_state(value) else None
-    return named(attributes_of(value)) | ({_NATIVE: state} if type(state) is bytes else {})
+    return named(attributes_of(value)) | ({NATIVE: state} if type(state) is bytes else {})
 
 
 def _is_object(value: Any) -> bool:

@@ -168,7 +168,10 @@ class Generator(Frame):
         parts = super().read(frame, saved)
         parts.values.pop(LOOPS, None)
         if not is_own(value.gi_code):
-            parts.values = {key: x for key, x in parts.values.items() if key.startswith(FOR)}
+            # A hidden bar has another loop than a shown one. Both get one path.
+            loops = {key: x for key, x in parts.values.items() if key.startswith(FOR)}
+            parts.values = {f"{FOR}obj 0)": x for x in loops.values()}
+            parts.passages = {key: x for key, x in loops.items() if key not in parts.values}
         parts.values[YIELD] = at = _yield_of(value)
         # One that has only come to its first `yield` would come there again by itself.
         parts.quiet = parts.private = [YIELD] * (at == 1 == _yield_of(value, 1 << 30))

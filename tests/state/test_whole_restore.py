@@ -1,0 +1,338 @@
+"""A resumed program gets all that its saver had changed, merged with its own first values.
+
+What it cannot get is named. See `test_restored_data.py` for how the programs run.
+"""
+
+import sys
+import time
+
+import msgspec
+import pytest
+
+from samestep.core.carried import EFFECT, GATHERED, UNKNOWN_PYTHON, WAIT
+from samestep.state.outside import carried, interpreter, judge, roots
+from samestep.state.outside.parts import running
+from tests.state.test_restored_data import HELD, METER, program
+
+__all__ = ["program"]
+
+TABLE = """
+import pandas as pd
+def table(n):
+    return pd.DataFrame({
+        "text": [str(n), None], "count": pd.array([n, None], "Int64"), "any": [[n], pd.NA],
+        "kind": pd.Categorical(["b", "a"], ["b", "a", "c"], True), 7: np.float32([n, 0.1]),
+        "day": pd.date_range("2020-01-01", periods=2, tz="UTC"),
+    }, pd.MultiIndex.from_tuples([(n, "a"), (n, "b")], names=["n", None]))
+def shown(x): return x.to_dict(), str(x.dtypes), x.index
+"""
+KEPT = {
+    "tables": ("pandas", TABLE + "x = []", "x.append(table(n)); see(*map(shown, x))"),
+    "a cell of a table": ("pandas", TABLE + "x = table(0)", "x.iloc[0, 1] += 1; see(shown(x))"),
+    "a text in a table": ("pandas", TABLE + "x = table(0)", "x.iloc[0, 0] += 'a'; see(shown(x))"),
+    "a series": ("pandas", TABLE + "x = pd.Series(dtype=float, name='a')", "x[n] = n; see(x)"),
+    "images": (
+        "PIL",
+        "from PIL import Image; x = []",
+        "x.append(Image.new('RGB', (2, 1), n).convert('P')); see(n, x[n // 2].convert().tobytes())",
+    ),
+    "a recurrent model": (
+        "torch",
+        "import torch; torch.manual_seed(0); m, x = torch.nn.LSTM(1, 1), None",
+        "x = x or copy.deepcopy(m); see(n, x(torch.ones(1, 1)))",
+    ),
+    "a bar that a number stands for": (
+        "tqdm",
+        "from tqdm import tqdm; tqdm.monitor_interval = 0; at = bar = None",
+        "if n // 2 != at: at, bar = n // 2, tqdm(total=2)\nbar.update(); see(bar.n)",
+    ),
+    "a lambda as a factory": (
+        "numpy",
+        "x = None",
+        "if n % 4 == 0: x = collections.defaultdict(lambda: 0.5)\nx[n] += 1; see(dict(x))",
+    ),
+    "the results of futures": (
+        "numpy",
+        "from concurrent.futures import Future; x = []",
+        "x.append(Future()); x[-1].set_result(n); see([y.result() for y in x])",
+    ),
+    "a key that is an address": (
+        "numpy",
+        "x = {id(state['w']): 0}",
+        "x[id(state['w'])] += 1; see(*x.values())",
+    ),
+    "items of two long containers": (
+        "numpy",
+        "x = [{'k': k} for k in range(1100)]; by = dict(enumerate(x))",
+        "if n == 1: x.reverse()\nif n > 5: by[0]['k'] += 1\nsee(x[-1])",
+    ),
+    "an object beside a file, behind much data": (
+        "numpy",
+        METER + "data = [list(range(128)) for _ in range(500)]\n"
+        "x = argparse.Namespace(y=argparse.Namespace(all=[threading.Lock(), Meter()]))",
+        "x.y.all[1].add(1); see(x.y.all[1])",
+    ),
+    "an attribute with a nested key's name": (
+        "numpy",
+        "class T:\n  def state_dict(self): return {'optimizer': {'state': 0}}\n"
+        "  def load_state_dict(self, saved): pass\nt = state['t'] = T(); t.state = []",
+        "t.state.append(n); see(t.state)",
+    ),
+    "a comprehension's namesake": ("numpy", "k = 0", "[k for k in 'ab']; k += 1; see(k)"),
+    "read only by a handler": (
+        "numpy",
+        "x = 0",
+        "try: 1 / (n - 7)\nexcept ZeroDivisionError: see(x)\nif n == 1: x = 1\nsee(n)",
+    ),
+}
+
+
+@pytest.mark.parametrize("case", KEPT)
+def test_it_is_restored(program, case):
+    pytest.importorskip(KEPT[case][0])
+    program.write(*KEPT[case][1:]).assert_resumes()
+
+
+def test_a_table_that_is_only_read_is_not_carried(program):
+    pytest.importorskip("pandas")
+    before = TABLE + "x = table(0); x['month'] = pd.period_range('2020-01', periods=2, freq='M')"
+    assert program.write(before, "x.describe(); x.values; x.loc[0]").run().data[8] == b""
+
+
+EPOCH = f"{HELD}\ndef epoch():\n  for n in itertools.islice(steps, 2): see(n)\n  return 2\n"
+LOOPS = {
+    "a sum": ("k += epoch(); see(k)", "e in range(4)", EPOCH + "k = 0"),
+    "a row": ("x.append({'e': e, 'k': epoch()}); see(x)", "e in range(4)", EPOCH + "x = []"),
+    "a comprehension": ("see([see(n) or n for n in steps])", "_ in [0]", HELD),
+    "stages": ("for n in itertools.islice(steps, k): see(k, n)", "k in [2, 5, 2]", HELD),
+    "the stages that are left": (
+        "for n in steps:\n  see(end, n)\n  if n + 1 == end: break",
+        "end in [x for x in (2, 6, 9) if x > job.first_step]",
+        HELD,
+    ),
+    "a longer sum with the first step": (
+        "see(i + 1 + job.first_step)",
+        "i, n in enumerate(job.steps())",
+    ),
+    "an attribute beside the first step": (
+        "t.done += 1; see(t.start + t.done)",
+        "n in job.steps()",
+        "t = argparse.Namespace(); t.start, t.done = job.first_step, 0",
+    ),
+    "added to a count from the first step": (
+        "at += 1; gap *= 2; see(at + gap)",
+        "n in job.steps()",
+        "at, gap = job.first_step, 1",
+    ),
+    "a loop that the first step chooses": (
+        "see('second', n)",
+        "n in steps",
+        f"{HELD}\nif job.first_step < 2:\n  for n in steps:\n    if n == 1: break",
+    ),
+}
+
+
+@pytest.mark.parametrize("case", LOOPS)
+def test_a_frame_is_whole(program, case):
+    program.write("", *LOOPS[case]).assert_resumes()
+
+
+def test_a_bar_for_each_epoch_goes_on(program):
+    pytest.importorskip("tqdm")
+    before = "from tqdm import tqdm; tqdm.monitor_interval = 0"
+    inside = "for i in tqdm(range(2)): see(e, i, next(steps))"
+    program.write(before, inside, "e in range(4)", HELD).assert_resumes()
+
+
+def test_a_new_rank_gets_the_place_behind_a_bar_that_only_one_shows(program):
+    pytest.importorskip("tqdm")
+    loop = "e in tqdm(range(9), disable=job.rank > 0)"
+    program.write("from tqdm import tqdm", "n = next(steps); see(e)", loop, HELD)
+    ranks = [program.run(rank=rank) for rank in (0, 1)]
+    new = program.run(ranks[0], 3, saved=[each.data[3] for each in ranks], rank=2)
+    assert new.seen == {n: x for n, x in ranks[0].seen.items() if n >= 3}
+
+
+NAMED = {
+    "a sum in C": (GATHERED, "", "sum(n for n in steps)", "_ in [0]", HELD),
+    "two waits": (WAIT, "", "next(steps); next(steps)", "_ in range(4)", HELD),
+    "a count that no loop holds": (
+        *("x", "", "x = enumerate(steps)\nfor _ in range(2): next(x)"),
+        *("e in range(4)", HELD),
+    ),
+    "a shard beside its number": (
+        *("x", "x, at = threading.Lock(), 0"),
+        "if n // 2 != at: at, x = n // 2, threading.Lock()\nx.locked()",
+    ),
+    "a file for each epoch": (
+        *("x", "x, at = open('a', 'w'), 0"),
+        "if n // 2 != at: at = n // 2; x.close(); x = open(str(at), 'w')\nif n == 8: x.close()",
+    ),
+    "a handler behind a flag": (
+        *(EFFECT, "import logging; log, is_set = logging.Logger('a'), False"),
+        "if not is_set: log.addHandler(logging.NullHandler()); is_set = True",
+    ),
+    "a descriptor": (
+        *(EFFECT, "import os; x = None"),
+        "if x is None: x = os.open('.', os.O_RDONLY)\nif n == 8: os.close(x)",
+    ),
+}
+
+
+@pytest.mark.parametrize("case", NAMED)
+def test_it_is_named_in_the_first_run(program, case):
+    name, *text = NAMED[case]
+    assert any(each.startswith(name) for each in program.write(*text).run().unsaved[3])
+
+
+RECORDERS = """
+class Recorder:
+    def __init__(self, name): self.name, self.values = name, []
+"""
+MERGED = {  # Each is saved with N = 6, and resumed with N = 8.
+    "more epochs": ("", "see(e, next(steps))", "e in range(N)", HELD),
+    "a longer slice": ("", "see(n)", "n in itertools.islice(job.steps(), N)"),
+    "a longer list": ("x = [None] * N", "x[n] = n; see(x)", "_, n in zip(range(N), job.steps())"),
+    "a new key": (
+        "x = {'a': 1} | ({'b': 2} if N > 6 else {})",
+        "x['n'] = n; see(sorted(x.items()))",
+    ),
+    "one more object at the end": (
+        RECORDERS + "x = [Recorder(k) for k in range(N)]",
+        "x[0].values.append(n); see(x[0].values)",
+    ),
+    "an object with another setting": (
+        RECORDERS + "x = [Recorder('a'), Recorder(N)]",
+        "x[1].values.append(n); see(vars(x[1]))",
+    ),
+}
+
+
+@pytest.mark.parametrize("case", MERGED)
+def test_other_first_values_are_merged(program, case):
+    program.write(*MERGED[case])
+    resumed, unbroken = program.run(program.run(N=6), 3, N=8), program.run(N=8)
+    assert not resumed.carried.lost
+    assert resumed.seen == {n: x for n, x in unbroken.seen.items() if n >= 3}
+
+
+CONFLICTS = {
+    "one more object in front": (
+        RECORDERS + "x = [Recorder(k) for k in range(-N, 0)]",
+        "x[0].values.append(n)",
+    ),
+    "more to do": ("x = list(range(N + 9))", "x.pop()"),
+    "a cached setting": (
+        "class Config:\n  @functools.cached_property\n  def folder(self): return f'out-{self.n}'\n"
+        "x = Config(); x.n = N",
+        "x.folder",
+    ),
+}
+
+
+@pytest.mark.parametrize("case", CONFLICTS)
+def test_first_values_that_cannot_be_merged_are_refused(program, case):
+    unbroken = program.write(*CONFLICTS[case]).run(N=6)
+    assert not program.run(unbroken, 3, N=6).carried.lost
+    assert [name[0] for name in program.run(unbroken, 3, N=8).carried.lost] == ["x"]
+
+
+def test_a_first_value_that_is_overridden_is_named(program, capsys):
+    unbroken = program.write("rate = RATE", "rate /= 2; k += 1", joined="k = job.first_step").run(
+        RATE=1
+    )
+    program.run(unbroken, 3, RATE=1)
+    assert not capsys.readouterr().err
+    program.run(unbroken, 3, RATE=2)
+    assert "overrides `rate`, which" in capsys.readouterr().err
+
+
+def test_a_module_that_only_a_pass_imports_is_restored(program, tmp_path, monkeypatch):
+    (tmp_path / "tallies.py").write_text("ROWS, SIZES = [], [1, 2]")
+    monkeypatch.syspath_prepend(tmp_path)
+    before = (
+        "import sys; sys.modules.pop('tallies', 0)\ndef rows(): import tallies; return tallies.ROWS"
+    )
+    try:
+        program.write(before, "rows().append(n); see(rows())").assert_resumes()
+        assert program.run().carried.names == ("tallies.ROWS",)
+    finally:
+        del sys.modules["tallies"]
+
+
+CACHE = """
+class Shards:
+    at = shard = None
+    def read(self, n):
+        if n // 4 != self.at: self.at, self.shard = n // 4, (n // 4, threading.Lock())
+        see(self.shard[0])
+"""
+
+
+def test_a_cache_of_the_step_function_is_left_out_whole(program):
+    program.write(CACHE + "x = Shards()", joined="job.body = x.read").assert_resumes()
+
+
+def test_what_a_helper_reads_is_no_cache(program):
+    before = CACHE + "x = Shards()\ndef report(): return x.shard"
+    assert program.write(before, "report()", joined="job.body = x.read").run().unsaved[3] == (
+        "x.shard",
+    )
+
+
+def test_a_rank_that_began_late_keeps_its_own_data(program):
+    program.write("x = {}", "if n > 2: x[n] = job.rank\nsee(x)")
+    first = program.run()
+    late = program.run(first, 2, saved=[], rank=1)
+    resumed = program.run(first, 5, saved=[first.data[5], late.data[5]], rank=1)
+    assert resumed.seen[8] == late.seen[8]
+
+
+@pytest.mark.parametrize(("keeper", "lost"), [("job.world_size - 1", ["x"]), ("0", [])])
+def test_a_new_rank_does_not_go_on_with_what_another_has_begun(program, keeper, lost):
+    program.write("x = []", f"if job.rank == {keeper}: x.append(n)")
+    ranks = [program.run(rank=rank, size=2) for rank in (0, 1)]
+    new = program.run(ranks[0], 3, saved=[each.data[3] for each in ranks], rank=2, size=3)
+    assert list(new.carried.lost) == lost
+
+
+def test_rows_in_a_librarys_object_are_their_ranks_own(program):
+    program.write(
+        "import email.message; x = email.message.Message()", "x.add_header('a', str(job.rank))"
+    )
+    assert program.run(rank=0).carried.kept["x"] != program.run(rank=1).carried.kept["x"]
+
+
+def test_a_sum_that_looks_like_a_deadline_has_a_keeper(program):
+    assert "x" in program.write("x = X", "x += 1").run(X=time.monotonic() + 5000).carried.kept
+
+
+def test_an_unknown_python_restores_nothing(program, monkeypatch):
+    unbroken = program.write("k = 0", "k += 1; see(k)").run()
+    for module in carried, interpreter, judge, roots, running:
+        monkeypatch.setattr(module, "IS_KNOWN", False)
+    monkeypatch.setattr(running, "_has_f_locals", bool)
+    resumed = program.run(unbroken, 3)
+    assert (list(resumed.carried.lost), resumed.seen[3]) == ([UNKNOWN_PYTHON], ["(1,)"])
+    assert UNKNOWN_PYTHON in program.run().unsaved[0]
+
+
+@pytest.mark.parametrize(
+    ("iterator", "key", "node"),
+    [
+        ("itertools.islice(itertools.count(), 1000)", "(taken)", ["tuple", [1]]),
+        ("itertools.count()", "(place)", ["tuple", [sys.maxsize]]),
+        ("itertools.cycle('ab')", "(place)", ["tuple", [-1]]),
+        ("iter(range(99))", "(place)", ["tuple", [1]]),
+        ("iter(range(99))", "(place)", ["range", ["int", hex(-1 << 70)], 0, 1]),
+    ],
+)
+def test_a_part_that_does_not_fit_its_iterator_is_refused(
+    program, monkeypatch, iterator, key, node
+):
+    monkeypatch.setenv("SAMESTEP_TRUST", "1")
+    unbroken = program.write(f"x = {iterator}", "next(x)").run()
+    load = msgspec.msgpack.decode(unbroken.data[3][1:])
+    load[1][0][2:4] = key, node
+    resumed = program.run(unbroken, 3, saved=[b"\1" + msgspec.msgpack.encode(load)])
+    assert list(resumed.carried.lost) == ["x"]
