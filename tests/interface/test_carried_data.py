@@ -79,15 +79,14 @@ def test_a_count_of_enumerate_around_the_real_loop_is_restored(shell):
     assert (result(done), passes(done)[0]) == (112, 5)
 
 
-def test_a_range_around_next_is_restored_or_refused_by_name(shell):
+def test_a_range_around_next_is_restored_with_its_new_end(shell):
     write(shell, loop=PASSES, steps=20)
     loop = "steps = job.map_reduce(gradient)\n    for _ in range(int(sys.argv[1])):"
     edit(shell, "for step, total in job.map_reduce(gradient):", loop)
     edit(shell, 'state["w"] +=', 'step, total = next(steps); state["w"] +=')
     run(shell, "--until", 6, workers=1, arguments=[9], code=75)
-    assert "has the place in `for _`" in run(shell, workers=1, arguments=[10], code=2).err
-    done = run(shell, workers=1, arguments=[9])
-    assert (result(done), passes(done)) == (9, [5, 6, 7, 8])
+    done = run(shell, workers=1, arguments=[10])
+    assert (result(done), passes(done)) == (10, [5, 6, 7, 8, 9])
 
 
 @pytest.mark.parametrize("fault", ["a stop", "a kill"])

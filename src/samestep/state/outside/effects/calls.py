@@ -50,6 +50,7 @@ class Own(NamedTuple):
 
 Meaning = Library | Own | ast.AST  # The last is a function of the program's.
 _DATA = Own(None)
+_OPEN = "os.open", "posix.open"
 
 
 class Calls:
@@ -84,6 +85,12 @@ class Calls:
                 if isinstance(meaning, ast.AST):
                     todo += {meaning} - seen
                     seen.add(meaning)
+                elif (
+                    type(meaning) is Library
+                    and meaning.name in _OPEN
+                    and type(self._source.parents[node]) is ast.Assign
+                ):
+                    found.add(f"{ast.unparse(called)}()")  # A new process lacks that descriptor.
                 elif not _is_seen(meaning, called, is_used=is_used) or self._is_in_memory(meaning):
                     is_sent = isinstance(meaning, Library) and meaning.name in outlets
                     found.update(() if is_sent else [f"{ast.unparse(called)}()"])

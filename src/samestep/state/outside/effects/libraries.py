@@ -75,7 +75,7 @@ def sets_up(name: str, word: str) -> bool:
     """Whether later passes need what this call leaves in the process, if only for their output."""
     lasting = "__enter__", "enter_context", "addHandler", "basicConfig", "add_task"
     is_a_run = (package_of(name), word) in (("wandb", "init"), ("mlflow", "start_run"))
-    return word in lasting or is_a_run or name in ("os.open", "posix.open", "os.dup", "os.pipe")
+    return word in lasting or is_a_run
 
 
 def package_of(name: str) -> str:

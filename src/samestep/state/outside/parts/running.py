@@ -43,6 +43,8 @@ def cells_of(frame: FrameType) -> dict[str, CellType]:
 
 def variables(frame: FrameType) -> dict[str, Any]:
     """Before Python 3.13, reading `f_locals` would fill the very dict that `locals()` returns."""
+    if (code := frame.f_code).co_name == "<module>" and code.co_varnames:
+        return named(frame.f_globals)  # In a comprehension, `f_locals` has only that one's own.
     if _has_f_locals(frame):
         return named(frame.f_locals)
     found = {name: slot(frame, at).held for at, name in enumerate(slot_names(frame.f_code))}
@@ -64,7 +66,13 @@ def on_stack(frame: FrameType, depth: int) -> Word:
 
 def _operands(frame: FrameType) -> dict[str, Any]:
     found = {}
-    for depth in operands(frame.f_code, frame.f_lasti):
+    # A script's only slots are its comprehensions' variables, which lie just below the stack.
+    hidden = 0 if frame.f_code.co_flags & CO_OPTIMIZED else len(slot_names(frame.f_code))
+    waiting = {
+        x for loop in open_loops(frame.f_code, frame.f_lasti) if loop.waits for x in loop.targets
+    }
+    below = (at for at in range(-hidden, 0) if slot_names(frame.f_code)[at] not in waiting)
+    for depth in (*below, *operands(frame.f_code, frame.f_lasti)):
         if type(item := on_stack(frame, depth).held) in (MethodType, BuiltinMethodType):
             found[f"{OPERAND}{depth}){FIXED}"] = item.__self__, item.__name__  # It is bound anew.
         elif item is not ABSENT:
@@ -75,7 +83,7 @@ def _operands(frame: FrameType) -> dict[str, Any]:
 def _set_operand(frame: FrameType, key: str, item: Any) -> None:
     """The interpreter does not check the types of what it has begun to build."""
     kinds = {type(_operands(frame)[key]), type(item)}
-    if item is ABSENT or (len(kinds) > 1 and kinds & {list, set, dict, tuple, str}):
+    if item is ABSENT or (len(kinds) > 1 and kinds & {list, set, dict, tuple, str, CellType}):
         raise CannotSave
     on_stack(frame, int(key[len(OPERAND) : -1])).held = item
 
@@ -128,7 +136,7 @@ class Frame(Kind):
                 (loop,) = (each for each in self._loops(value) if _key(each) == key)
                 iterator_of(value, loop).held = item
         elif not value.f_code.co_flags & CO_OPTIMIZED:
-            set_item(value.f_locals, key, item)
+            set_item(value.f_globals if value.f_code.co_varnames else value.f_locals, key, item)
         elif key not in (names := slot_names(value.f_code)):
             raise Gone
         elif cell := cells_of(value).get(key):
