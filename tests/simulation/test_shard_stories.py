@@ -132,7 +132,8 @@ def update_pieces_while_their_write_hangs():
 def test_a_slow_write_saves_the_pieces_of_its_own_step():
     update_pieces_while_their_write_hangs()
     bug = plant(*SHARD_BUGS["a piece changes while it is saved"])
-    with bug, pytest.raises(Violation, match="checkpoint 3 has a wrong piece"):
+    unchecked = plant(PieceSaving._put, "x.block != now", "False")  # Else no such save counts.
+    with bug, unchecked, pytest.raises(Violation, match="checkpoint 3 has a wrong piece"):
         update_pieces_while_their_write_hangs()
 
 

@@ -265,6 +265,7 @@ class StateCheck(Record, frozen=True):
     keepers: dict[str, int] = {}
     last_keepers: dict[str, int] = {}
     needed: tuple[int, ...] = ()  # and, in that order, the highest with a value of its own.
+    pieces: int = 0  # A digest of the sharded state. Zero: not recorded, as up to 0.5.
 
 
 class Pacing(Record, frozen=True):
@@ -318,6 +319,9 @@ class Commit(Record, frozen=True, tag=3):
     # As `StateCheck.saved`, if the step function has just been found to read such data.
     carried: tuple[str, ...] = ()
     audited: Audited | None = None  # None if the job makes no audits.
+    # The checkpoints that this program has replayed past, and that hold another's carried data.
+    outdates: tuple[int, ...] = ()
+    collects: bool = False  # As in `Delivered`.
 
 
 class Checkpoint(Record, frozen=True, tag=4):
@@ -333,6 +337,9 @@ class Checkpoint(Record, frozen=True, tag=4):
     late_metrics: LateMetrics = {}
     # Only version 0.4 filled this. Its writers could save one state in different bytes.
     other_digests: tuple[int, ...] = ()
+    delivered: int | None = None  # As `Delivered.step`, when its carried data was taken.
+    is_late: bool = False  # That data was taken after this step's function may have changed it.
+    lacks: tuple[str, ...] = ()  # What the rerun that wrote it could not restore of that data.
 
     @property
     def files(self) -> list[tuple[int, int]]:
@@ -419,6 +426,7 @@ class Delivered(Record, frozen=True, tag=16):
     """
 
     step: int
+    collects: bool = False  # Whether the callback is known to change carried data.
 
 
 class Run(Record, frozen=True, tag=13):

@@ -5,7 +5,7 @@ from operator import itemgetter
 from msgspec import field
 
 from samestep.core.carried import MOST_NAMED
-from samestep.core.entries import Record
+from samestep.core.entries import Record, StateCheck
 
 REST = "the rest of its data"
 FORESEEN = "(foreseen) "  # Before the name of data that a rank may come to change by itself.
@@ -37,6 +37,12 @@ class Keepers(Record, frozen=True):
     def last_needed(self) -> int:
         """The ranks above this one hold no value that the others lack."""
         return max(self.first, self.needed, *self.holders.values())
+
+
+def of_higher_ranks(state: StateCheck) -> list[str]:
+    """The data of which some rank has a value that rank 0 lacks."""
+    needed = zip(state.keepers, state.needed, strict=False)
+    return [name for name, rank in needed if rank and not name.startswith(FORESEEN)]
 
 
 def merged(ours: dict[str, Keepers], theirs: dict[str, Keepers]) -> dict[str, Keepers]:

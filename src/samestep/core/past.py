@@ -27,3 +27,4 @@ class Past(Record, frozen=True):
     first_state: int = 0  # The digest that it has of the state of step 0,
     first_checkpoint: int | None = None  # and that of its checkpoint, if the job has that.
     carries: bool = False  # Whether its checkpoints hold data from outside the state.
+    collects: bool = False  # See `Delivered`.

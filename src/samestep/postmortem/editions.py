@@ -47,7 +47,11 @@ def takeover_step(files: RunFiles, ledger: LedgerReader, step: int) -> int | Non
     if not edits:
         return None
     since, history = edits[-1].view.start, ledger.history
-    on_disk = (at for at, _ in files.checkpoints().paths() if at in history.checkpoints)
+    on_disk = (
+        at
+        for at, _ in files.checkpoints().paths()
+        if at in history.checkpoints and history.outdated.get(at, step + 1) > step
+    )
     if since <= history.origin or since not in history.checkpoints:
         return None
     if any(since <= at <= step for at in on_disk):

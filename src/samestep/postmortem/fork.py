@@ -14,7 +14,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from samestep.core.carried import HARMLESS
+from samestep.core.carried import HARMLESS, listed
 from samestep.core.entries import (
     Break,
     Checkpoint,
@@ -23,11 +23,13 @@ from samestep.core.entries import (
     Fork,
     LateMetrics,
     Start,
-    StateCheck,
+    View,
 )
 from samestep.core.errors import UsageError
+from samestep.core.keepers import of_higher_ranks
 from samestep.postmortem.ledger_reader import LedgerReader
 from samestep.postmortem.rerun import (
+    DEFAULT_WORKERS,
     refuse_parents_steps,
     rerun_to,
     shared_entries,
@@ -86,6 +88,7 @@ def create_fork(
                 raise UsageError(
                     f"{files.given} has lost its first checkpoint: fork its parent instead"
                 )
+            workers = _size_of_rerun(ledger, at, workers)
             with rerun_to(at, files, ledger, script, workers, trust=trust) as rebuilt:
                 if not (rebuilt.checked or rebuilt.same_program):
                     raise UsageError(
@@ -111,7 +114,7 @@ def create_fork(
         entry = replace(entry, doubts_modes=_doubts_modes(ledger, checkpoint, folder))
         names, metrics = ledger.history.names_of(at), entry.metrics.get(at - 1, {})
         added.append(replace(checkpoint, names=names, metrics=metrics, late_metrics={}))
-    entry = replace(entry, carried=_carried(ledger, at, added[0].state if added else None))
+    entry = replace(entry, carried=_carried(ledger, at, added[0] if added else None))
     first = _copy_checkpoint(files, ledger.history, 0, folder, job) if at and added else None
     firsts = [replace(first, names=(), metrics={}, late_metrics={})] if first else []
     why = f"forked from {files.location} at step {at}"
@@ -147,8 +150,23 @@ def _load(store: Checkpoints, file: File) -> NDArray[np.uint8]:
     return store.load(*file, lambda size: np.empty(size, np.uint8))
 
 
-def _carried(ledger: LedgerReader, at: int, state: StateCheck | None) -> tuple[str, ...]:
-    """What the parent needed outside its state on entering step `at`, which is `state`.
+def _size_of_rerun(ledger: LedgerReader, at: int, workers: int | None) -> int | None:
+    """Data in which the ranks differ comes out right only at the size that the job had."""
+    size = ledger.in_force(View, max(at - 1, 0)).world_size
+    states = filter(None, map(ledger.state, range(at, ledger.history.cursor + 1)))
+    state = next((each for each in states if each.searched), ledger.history.checks.last)
+    if not (at and state and state.keepers):
+        return workers
+    if (own := of_higher_ranks(state)) and workers not in (None, size):
+        raise UsageError(
+            f"the ranks differ in {listed(own)}, outside `state`, so only {size} workers can "
+            f"rebuild step {at}. Leave out --workers, or fork at a step that has a checkpoint"
+        )
+    return workers or (size if own or size <= DEFAULT_WORKERS else None)
+
+
+def _carried(ledger: LedgerReader, at: int, checkpoint: Checkpoint | None) -> tuple[str, ...]:
+    """What the parent had outside its state on entering step `at`, and the checkpoint lacks.
 
     If no search ran at that step, what the next one found may have been there already.
     """
@@ -157,7 +175,8 @@ def _carried(ledger: LedgerReader, at: int, state: StateCheck | None) -> tuple[s
     then, now = LedgerReader(ledger.before(at)).history, ledger.history
     names = then.checks.left_behind * (at == then.origin)
     names += then.checks.unsaved * then.checks.lacks_unsaved(at)
-    if state and state.searched:
+    names += checkpoint.lacks if checkpoint else ()
+    if checkpoint and (state := checkpoint.state) and state.searched:
         names += (name for name in state.unsaved if not name.startswith(HARMLESS))
     elif now.checks.lacks_unsaved(at):
         names += now.checks.unsaved
@@ -181,7 +200,7 @@ def _copy_checkpoint(
     file = next((each for each in named.files if store.sound_copy(*each)), None) if named else None
     if named is None or file is None:
         return None
-    if step > history.origin and lacks_modes(history, named):
+    if step > history.origin and (named.is_late or lacks_modes(history, named)):
         return None
     if named.state and named.state.mixed_modes:
         raise UsageError(

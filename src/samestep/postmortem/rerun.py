@@ -50,7 +50,7 @@ from samestep.storage.checkpoints import Checkpoints
 from samestep.storage.run_files import RunFiles
 from samestep.system.stores import Url
 
-_DEFAULT_WORKERS = 8  # The default is never more than this, since each worker holds a whole model.
+DEFAULT_WORKERS = 8  # The default is never more than this, since each worker holds a whole model.
 _PATIENCE_S = 1e6  # In effect there is no deadline, since the program may be sitting in a debugger.
 # This is more than the age of any checkpoint, so the timer never asks for a new one.
 _NEVER_S = 1e12
@@ -212,7 +212,7 @@ def _run(
     with chdir("." if script else directory), given_to_workers(program or []):
         options = AgentOptions(
             script or command,
-            workers=workers or min(view.world_size, _cores(), _DEFAULT_WORKERS),
+            workers=workers or min(view.world_size, _cores(), DEFAULT_WORKERS),
             threads=int(threads) if threads.isdecimal() else 1,
             deadline=_PATIENCE_S,
             checkpoint_every=_NEVER_S,
@@ -223,7 +223,8 @@ def _run(
             replay_from=step if first is None else first,
         )
         latest = latest_restore(RunFiles(scratch).history(), options.policy(1), ())
-        first = _link_checkpoints(store, scratch, below=stop, latest=latest)
+        outdated = {at for at, since in ledger.history.outdated.items() if since < stop}
+        first = _link_checkpoints(store, scratch, outdated, below=stop, latest=latest)
         print(f"samestep: {_work(ledger, range(first, end), options.workers)}", file=sys.stderr)
         return run_job(options, scratch, machines=1, spares=0, coordinators=1)
 
@@ -266,14 +267,19 @@ def _cores() -> int:
     return len(os.sched_getaffinity(0))
 
 
-def _link_checkpoints(store: Checkpoints, scratch: Path, *, below: int, latest: int) -> int:
+def _link_checkpoints(
+    store: Checkpoints, scratch: Path, outdated: Collection[int], *, below: int, latest: int
+) -> int:
     """Links the checkpoints before `below` into `scratch`. Returns the step to start from.
 
     That is the newest up to `latest`. All copies of a checkpoint have the same file name, so only
     one can be linked. It is one whose digest is right. One in an object store is downloaded, so
     none is taken after the one that is needed.
     """
-    files = sorted((each for each in store.paths() if each[0] < below), reverse=True)
+    files = sorted(
+        (each for each in store.paths() if each[0] < below and each[0] not in outdated),
+        reverse=True,
+    )
     linked = []
     for step, digest in sorted(files, key=lambda each: each[0] > latest):
         if path := store.sound_copy(step, digest):

@@ -112,6 +112,9 @@ class History:
         self.cursor = 0  # The number of committed steps, which is also the next step's number.
         self.checkpoints: dict[int, Checkpoint] = {}  # Also those that have been released.
         self.retention = Retention()
+        # The steps of those whose carried data is not the job's, each with the first step that
+        # cannot be reached from it. Their states are sound.
+        self.outdated: dict[int, int] = {}
         self.named: dict[str, int] = {}  # The step of each checkpoint that the program has named.
         # The ledger's index of each evaluation, by step and key.
         self.evaluations: dict[int, dict[int, int]] = {}
@@ -121,11 +124,11 @@ class History:
         self.matching = Matching()
         self.trial: Trial | None = None  # It is set until its step is committed, or the job halts.
         self.trial_begun = False  # Whether a view has restarted workers for it.
-        self.refuted = False  # The job halted as not reproducible, and has committed nothing since.
         self.run_s = 0.0  # About how long the steps since the last fork took.
         self.metrics: dict[str, float] = {}  # The latest value of each name.
         self.rows = RowIndex(self.commits)
         self.delivered = 0  # See `Delivered`.
+        self.collects = False  # Likewise.
         self.broke_at: int | None = None  # A run that does not finish the job takes this back.
         self.left_at: int | None = None  # The same, but it is kept until the next commit.
         self.finished = False
@@ -158,7 +161,8 @@ class History:
         self._saved_at_end = False  # Whether that step's checkpoint is still the final one.
         # Whether the state at the `break` has been compared, and whether the program then ended.
         self._break_compared = self._break_final = False
-        self._change_refuted = False  # Like `refuted`, but of any program other than `_proven`.
+        self._refuted: list[Start | None] = []  # The programs of which `refuted` is true.
+        self._ahead: set[int] = set()  # The checkpoints that lay past the last one restored.
         self._dismissed: set[int] = set()  # Agents that a resize has yet to send away.
         self._served: set[int] = set()  # The agents of every view since the last halt.
 
@@ -195,6 +199,18 @@ class History:
         return self.edited or bool(was and now and edited_inputs(was, now, self.written))
 
     @property
+    def refuted(self) -> bool:
+        """Whether this program has halted as not reproducible, with nothing committed since."""
+        return (self.start and self.start.program) in self._refuted
+
+    @property
+    def of_other_edition(self) -> tuple[int, ...]:
+        """The checkpoints that an edit or an upgrade has replayed past, and not written again."""
+        is_upgrade = FirstFile.written_by(self._proven) is not FirstFile.written_by(self.start)
+        passed = self._ahead.intersection(self.retention.kept)
+        return tuple(sorted(passed)) if passed and (self.is_unproven or is_upgrade) else ()
+
+    @property
     def order_version(self) -> int:
         """A job keeps its first. A later `Start` only has the newest that its workers know."""
         return self.first_start.settings.order_version if self.first_start else ORDER_VERSION
@@ -221,6 +237,7 @@ class History:
             checks.first,
             first.digest if first else None,
             bool(checks.saved),
+            self.collects,
         )
 
     def objection(self, start: Start) -> str:
@@ -281,6 +298,8 @@ class History:
                 self.recent_commits.append(entry)
                 self._note_metrics(entry)
                 self.delivered = entry.delivered
+                self.collects |= entry.collects
+                self.outdated = dict.fromkeys(entry.outdates, entry.step) | self.outdated
                 self.pacing = entry.pacing or self.pacing
                 self.sharding = entry.sharding or self.sharding
                 self.footprint = entry.footprint or self.footprint
@@ -317,6 +336,8 @@ class History:
                     self.failed_pass = entry.failed_pass
                 if entry.source is not StateSource.LIVE:
                     self.restored_at = self.cursor
+                    self._ahead = {step for step in self.retention.kept if step > entry.start}
+                    self._take_rows_back(entry)
                     if entry.source is StateSource.CHECKPOINT:
                         self.resumed_from.add(entry.start)
                 if self.resize and entry.policy and entry.policy.machines != self.resize.base:
@@ -343,7 +364,6 @@ class History:
                     self.edited |= is_edit(old, entry)
                 if self.start and (self.edited or plan_of(self.start) != plan_of(entry)):
                     self.trial = None  # Its step is not committed, and may now come out otherwise.
-                self.refuted |= self._change_refuted and not self._is_proven(entry)
                 self.start, self.last_recorded, self.previous_start = entry, entry, old
                 self.first_start = self.first_start or entry
                 self.origin_start = self.origin_start if self.begun else entry
@@ -352,6 +372,10 @@ class History:
             case Checkpoint():
                 self.checkpoints[entry.step] = entry
                 self.retention.add(index, entry)
+                self._ahead.discard(entry.step)
+                self.outdated.pop(entry.step, None)
+                if entry.is_late:
+                    self.outdated[entry.step] = entry.step
                 if self.failed_pass is not None and self.failed_pass < entry.step:
                     self.failed_pass = None
                 # Earlier releases repeated a step's old names when they saved it again.
@@ -369,6 +393,7 @@ class History:
                 self.trial = None  # That machine had a part in its results.
             case Delivered():
                 self.delivered = entry.step
+                self.collects |= entry.collects
             case Compared():
                 self.compared_at = entry.step
                 self._note_state(entry.step, entry.state)
@@ -411,7 +436,7 @@ class History:
                 self.may_lack_commits = True
             case Fork():
                 self.forks.append(entry)
-                self.marked = {}
+                self.marked, self.outdated = {}, {}
                 self.matching.note_match(entry.step)
                 self.shared_folders, self.proven_folder = [], ""
                 self._clean_halt = self.finished_at = self.failed_pass = None
@@ -425,6 +450,19 @@ class History:
     def names_of(self, step: int) -> tuple[str, ...]:
         """The names that the checkpoint of this step holds now."""
         return tuple(sorted(name for name, at in self.named.items() if at == step))
+
+    def _take_rows_back(self, view: View) -> None:
+        """What the callback has collected goes back with the rest of rank 0's carried data."""
+        if self.collects and view.survivor != 0:
+            known = self.checkpoints.get(view.start)
+            had = 0 if view.start == self.origin else known.delivered if known else None
+            self.delivered = self.delivered if had is None else had
+
+    def _stand_ins(self) -> list[int]:
+        """The checkpoints that are restored in place of those that are outdated."""
+        kept = self.retention.kept.keys()
+        whole = kept - self.outdated.keys()
+        return [max((x for x in whole if x < step), default=0) for step in kept - whole]
 
     def _plan_slots(self, start: Start) -> None:
         """A resume may change the slots from the next step on, and so may its refusal."""
@@ -453,6 +491,7 @@ class History:
                 0,
                 self.origin,
                 *self.named.values(),
+                *self._stand_ins(),
                 *self.retention.older(self.view.policy.keep_older),
                 *self.retention.next_after(self.audits.sound_at),
             ),
@@ -475,18 +514,20 @@ class History:
         if self.edited:
             self.checks.note_edit()
         self.start = self._proven = self.last_recorded
-        self.edited = self.refuted = self._change_refuted = self.may_lack_commits = False
+        self.edited = self.may_lack_commits = False
+        self._refuted, self._ahead = [], set()
         self._clean_halt = self.failed_pass = None
 
     def _note_failure(self, code: Exit) -> None:
         """A run that failed before it took the job any further leaves the job as it found it."""
         changed = self._proven is not None and not self._is_proven(self.start)
+        until = self.view.policy.until if self.view and self.view.policy else None
+        # A run that was to end at an earlier step says nothing of the way on from the cursor.
+        if code is Exit.NOT_REPRODUCIBLE and (until is None or until >= self.cursor):
+            self._refuted.append(self.start and self.start.program)
         if self._proven and changed:
             self.start, self.edited = self._proven, False
             self._plan_slots(self._proven)
-            self._change_refuted |= code is Exit.NOT_REPRODUCIBLE
-        else:
-            self.refuted |= code is Exit.NOT_REPRODUCIBLE
         if self._clean_halt:
             self.finished = self.finished_at == self.cursor == self.limit
             refused = code is Exit.USAGE or (changed and code is Exit.NOT_REPRODUCIBLE)

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from samestep.core.carried import MOST_NAMED
-from samestep.core.entries import MAX_METRICS, LateMetrics, Timing
+from samestep.core.entries import MAX_METRICS, LateMetrics, Timing, digest_of
 from samestep.core.errors import Exit
 from samestep.core.keepers import merged
 from samestep.core.messages.agents import (
@@ -161,6 +161,13 @@ class Tally:
         """For each rank that has digested its state or its weights, when it got its state."""
         return {rank: step for poll in self._polls.values() for rank, step in poll.since.items()}
 
+    @property
+    def pieces_digest(self) -> int:
+        """Of the whole sharded state, or zero. At step 0 that may not have been built."""
+        found = self._piece_digests
+        is_whole = self.pieces is not None and len(found) == len(self.pieces.sharding.lengths)
+        return digest_of(sorted(found.items())) if is_whole and self.step else 0
+
     def odd_ranks(self) -> set[int]:
         return set[int]().union(*(poll.odd_ranks() for poll in self._polls.values()))
 
@@ -265,6 +272,9 @@ class Tally:
             plain=ours.plain or theirs.plain,
             keepers=merged(ours.keepers, theirs.keepers),
             lost=dict(sorted([*ours.lost.items(), *theirs.lost.items()])),
+            collects=ours.collects or theirs.collects,
+            delivered=max(ours.delivered, theirs.delivered),
+            is_late=ours.is_late or theirs.is_late,
         )
 
 

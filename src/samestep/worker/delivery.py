@@ -20,6 +20,7 @@ class Deliverer:
     def __init__(self, session: Session, self_check: SelfCheck, callback: Callback) -> None:
         self._session, self._self_check, self._callback = session, self_check, callback
         self._batches, self._check_at = 0, 0.0
+        self._tripwire = self_check.watch(callback)
 
     def deliver(self, batch: MetricRows) -> None:
         session, step, failed = self._session, batch.first, False
@@ -29,6 +30,8 @@ class Deliverer:
         checks |= not self._self_check.has_peers  # Nothing else would show a change.
         if checks:
             self._self_check.look_once()
+        if is_watched := not self._self_check.collects:
+            self._tripwire.begin_pass()
         try:
             with generators_kept():
                 ends_at = time.monotonic() + _BATCH_S
@@ -37,11 +40,15 @@ class Deliverer:
                     step += 1
                     if step - batch.first >= _LEAST_ROWS and time.monotonic() > ends_at:
                         break
+            if is_watched and self._tripwire.end_pass():
+                self._self_check.note_collecting()
+                self._tripwire.renew()
         except Exception:
             failed = True
             raise
         finally:
-            session.tell(RowsTaken(step, failed))
+            self._self_check.delivered = step
+            session.tell(RowsTaken(step, failed, self._self_check.collects))
         session.in_body = was_in_body
         if checks:
             self._require_unchanged()

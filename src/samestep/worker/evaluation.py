@@ -25,6 +25,7 @@ from numpy.typing import NDArray
 from samestep.core.entries import digest_of
 from samestep.core.errors import UsageError
 from samestep.core.messages.evaluation import Answer, Call, Evaluated, Wanted
+from samestep.core.messages.workers import Unhurried
 from samestep.core.reduce import arithmetic
 from samestep.core.reduce.tree_sum import Sums, TreeSum, Value
 from samestep.data import retry
@@ -42,6 +43,7 @@ from samestep.worker.function_digests import code_digest, reads_digest
 from samestep.worker.map_reduce import names_in
 from samestep.worker.seeding import generators_kept, part_seed, seed_generators
 from samestep.worker.session import Session
+from samestep.worker.tripwire import Tripwire
 
 MAX_BYTES = 256 << 10
 """The limit on one part's results. It is low because they pass through the leader."""
@@ -50,6 +52,8 @@ _PROGRESS_S = 0.1  # How often, at most, a rank that computes alone says that it
 # If an evaluation with no name takes longer than this, the user is advised to name it.
 _SLOW_ALONE_S = 10.0
 _NO_STEP = -1  # The step number in a part's seed, so that it differs from any slot's in training.
+# Among the stored sums if the function has changed what it can reach, so a replay must call it.
+_COLLECTS = "\0collects"
 
 
 class EvaluationPart:
@@ -135,12 +139,17 @@ class Evaluator:
                 finally:
                     settings.put_back()  # A rank may get no part, and a replay runs none.
 
-            answer = self._work(call, parts, leaf, lambda: self._refuse_change(before))
+            tripwire = Tripwire(function, self._state.values)
+            answer = self._work(call, parts, leaf, lambda: self._refuse_change(before), tripwire)
         if answer.error:
             raise UsageError(f"the evaluation named {name!r}: {answer.error}")
         if call.rank == 0 and world_size > 1:
             self._advise(time.monotonic() - began, world_size)
-        return {key: _final(value, len(parts)) for key, value in sorted(answer.sums.items())}
+        return {
+            key: _final(value, len(parts))
+            for key, value in sorted(answer.sums.items())
+            if key != _COLLECTS
+        }
 
     def _key(self, arguments: object) -> int:
         """The key under which ranks share a call's work, and under which its sums are stored.
@@ -161,13 +170,15 @@ class Evaluator:
         parts: range,
         leaf: Callable[[int], Sums],
         check: Callable[[], None],
+        tripwire: Tripwire,
     ) -> Answer:
         """Does the tasks that this worker is given, until the answer comes.
 
         `check` raises if the state has changed. It is costly, so it runs only after the first task,
         before any sums can be stored, and at the end.
         """
-        tasks = _MAX_TASKS if call.rank is None else 1
+        is_alone = call.rank is not None
+        tasks = 1 if is_alone else _MAX_TASKS
         width = 1 << ((len(parts) - 1) // tasks).bit_length()
         wanted, tasks_done = Wanted(call, -(-len(parts) // width)), 0
         try:
@@ -177,11 +188,20 @@ class Evaluator:
                 if isinstance(reply, Answer):
                     break
                 assert reply.task is not None
+                if is_alone:
+                    tripwire.begin_pass()
                 sums = self._task(call, parts[reply.task * width :][:width], leaf)
+                if is_alone and tripwire.end_pass() and sums is not None:
+                    sums = sums | {_COLLECTS: _leaf({"mark": 1}, ())["mark"]}
                 wanted = Wanted(call, wanted.tasks, reply.task, sums)
                 tasks_done += 1
                 if tasks_done == 1:
                     check()
+            if _COLLECTS in reply.sums and not tasks_done:
+                self._session.tell(Unhurried(True))
+                for slot in parts:
+                    leaf(slot)
+                self._session.tell(Unhurried(False))
         finally:
             self._session.tell(Evaluated())
         if tasks_done > 1:

@@ -351,6 +351,7 @@ class Loop:
         is_early_warning = step.number.bit_count() == 1
         layout = self._state.layout() if thorough or saves or is_early_warning else {}
         if go.assignment.action is Action.RUN:
+            self_check.begin_body()
             run.handed_over, run.is_by_step = self_check.handed_over, self.is_by_step
             if go.assignment.duty and not run.handed_over:
                 self._repeat(body, run, go.assignment.duty.repeated)

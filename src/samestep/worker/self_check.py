@@ -50,6 +50,10 @@ class SelfCheck:
         self._voted: set[str] = set()  # The data that this rank kept at its last check,
         self._told: set[str] = set()  # and at the last that was committed.
         self.has_callback = False  # See `Findings`.
+        self.collects = False  # Likewise.
+        self.delivered = self._delivered_at_save = 0  # The step of the callback's next row.
+        # Whether this step's function has begun, and whether the carried data was taken before it.
+        self._has_run = self._is_taken = False
         self.has_peers = False  # Whether other ranks' states are compared with this one.
         self._searched = True  # Whether that has looked since the loop's last pass.
         self._is_watched = False  # Whether the tripwire is set for this pass.
@@ -108,8 +112,21 @@ class SelfCheck:
     def carried_bytes(self) -> bytes:
         """This rank's carried data. Call it while the loop waits for a step."""
         assert self._carried is not None
+        self._is_taken, self._delivered_at_save = not self._has_run, self.delivered
         self._searched = True
         return self._carried.save()
+
+    def begin_body(self) -> None:
+        self._has_run = True
+
+    def watch(self, function: object) -> Tripwire:
+        return Tripwire(function, self._values)
+
+    def note_collecting(self) -> None:
+        """The callback has changed something that it can reach, data or not."""
+        if self._carried is not None:
+            self._carried.is_read()  # This searches.
+            self.collects = bool(self._carried.names)
 
     def copy_lacks_data(self) -> bool:
         """Whether a copy of this worker would lack data that the leader may not know it to need.
@@ -172,6 +189,7 @@ class SelfCheck:
     def begin_pass(self, step: Step) -> None:
         self._names, self._step, self._searched = {}, step, False
         self._lost, self._told = {}, self._voted
+        self._has_run = self._is_taken = False
         if self._is_new:  # From now on it may be another's witness.
             self._is_new, self._made = False, self._preamble.digests()
         assert self._carried is not None
@@ -190,6 +208,7 @@ class SelfCheck:
 
     def skip_pass(self) -> None:
         self._names, self._metrics = None, {}
+        self._has_run = self._is_taken = False
 
     def name_checkpoint(self, name: str) -> None:
         check_name(name, "a checkpoint's name", _MAX_NAME_LENGTH)
@@ -227,6 +246,10 @@ class SelfCheck:
             lost=self._lost,
             saved=saved if now is not None or READ in saved else (),
             modes_set=self._state.modes.were_set(),
+            collects=self.collects,
+            is_late=self._has_run
+            and not self._is_taken
+            and (READ in saved or bool(self.handed_over)),
         )
         found = found.with_work(work) if work else found
         if now is None:
@@ -244,6 +267,7 @@ class SelfCheck:
             found,
             state=now.digests,
             plain=now.plain,
+            delivered=self._delivered_at_save if self._is_taken else self.delivered,
             nans=now.nans,
             unsaved=self._carried.unsaved if self._carried else (),
             saved_modes=self._state.modes.after_pass if layers else (),
@@ -252,8 +276,8 @@ class SelfCheck:
         )
 
     def _may_keep(self) -> list[str]:
-        """A job of one worker goes back to a checkpoint at any loss."""
-        if self._carried is None or self._size == 1:
+        """A job of one worker goes back to a checkpoint at any loss, unless it has no state."""
+        if self._carried is None or (self._size == 1 and self._values):
             return []
         names, judged = self._foreseen(self._rank, self._size), self._carried.judged
         return [FORESEEN + name for name in names if name.rpartition(".")[2] not in judged]

@@ -234,6 +234,9 @@ class Findings(Record, frozen=True):
     weights: dict[str, int] = field(default_factory=dict)
     keepers: dict[str, Keepers] = field(default_factory=dict)  # By the data's name.
     plain: int = 0  # With `state`, a digest of the parts that are not arrays.
+    collects: bool = False  # See `Delivered`.
+    delivered: int = 0  # As in `Checkpoint`, but zero if this worker had been given no row.
+    is_late: bool = False  # See `Checkpoint`.
 
     def with_work(self, digests: dict[str, int]) -> "Findings":
         """A new worker may have built another first state, so a proof compares what came of it."""
@@ -391,6 +394,7 @@ class Heartbeat(Record, frozen=True, tag=True):
     loose: tuple[int, ...] = ()  # The steps that have left blocks which none of `files` names.
     is_newcomer: bool = False  # See `protocol.leader.newcomers`.
     misfit: Misfit | None = None  # If that is its `failure`, which may then be another's fault.
+    collects: bool = False  # See `Delivered`.
 
 
 class Packed(Record, frozen=True, tag=True):

@@ -22,3 +22,4 @@ class RowsTaken(Record, frozen=True, tag=True):
 
     step: int
     failed: bool = False  # It raised for `step`, so the worker is about to crash.
+    collects: bool = False  # See `Delivered`.

@@ -19,6 +19,7 @@ from itertools import takewhile
 from samestep.core.carried import MADE, READ, listed, remedy_for_effects
 from samestep.core.entries import Machine, Policy, Recover, StateSource
 from samestep.core.errors import Exit
+from samestep.core.keepers import of_higher_ranks
 from samestep.core.messages.agents import Findings, Heartbeat, Trust
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History
@@ -28,7 +29,11 @@ REBUILD_S = 60.0  # How much is replayed unasked. The data may well be harmless.
 
 
 def is_cheap_to_rebuild(history: History) -> bool:
-    return bool(history.checks.unsaved) and history.run_s < REBUILD_S
+    """The last check also has the data that version 0.4 rebuilt, but let a long job go without."""
+    checks = history.checks
+    return (
+        bool(checks.unsaved or (checks.last and checks.last.unsaved)) and history.run_s < REBUILD_S
+    )
 
 
 def needs_no_checkpoint(history: History) -> bool:
@@ -40,7 +45,7 @@ def needs_no_checkpoint(history: History) -> bool:
 def is_lost(history: History, policy: Policy, start: int, kept: Iterable[Heartbeat]) -> bool:
     """Whether the job would lack unsaved data from `start` on, with these machines' old workers."""
     lacks = (x > history.origin and history.checks.lacks_unsaved(x) for x in _starts(start, kept))
-    return _is_guarded(policy) and bool(_needed(history)) and all(lacks)
+    return _refuses(policy) and bool(_needed(history)) and all(lacks)
 
 
 def is_needed_by_all(history: History, policy: Policy) -> bool:
@@ -103,7 +108,8 @@ def moves_keeper(history: History, policy: Policy, leaving: Collection[int]) -> 
 def _lost_by_shrinking(history: History, policy: Policy, machines: Sequence[Machine]) -> str:
     """Says what a job of these machines would lose, or is empty."""
     size, old = _size(machines), _size(history.view.job_machines if history.view else ())
-    if size >= old or not _is_guarded(policy) or policy.recover is Recover.ORIGIN:
+    rebuilds = policy.recover is Recover.ORIGIN and not _inherits(history)
+    if size >= old or not _refuses(policy) or rebuilds:
         return ""
     needed = {name: each.last_needed for name, each in history.checks.keepers.items()}
     gone = {name: rank for name, rank in needed.items() if rank >= size}
@@ -113,6 +119,12 @@ def _lost_by_shrinking(history: History, policy: Policy, machines: Sequence[Mach
         f"a job of size {size} would lose what rank {max(gone.values())} has in {listed(gone)}, "
         "outside `state`"
     )
+
+
+def _inherits(history: History) -> bool:
+    """Whether it is a fork that began with a higher rank's own data, which no replay rebuilds."""
+    first = history.checkpoints.get(history.origin) if history.origin else None
+    return bool(first and first.state and of_higher_ranks(first.state))
 
 
 def shortfall(history: History, policy: Policy, machines: Sequence[Machine], wanted: int) -> str:
@@ -127,9 +139,10 @@ def shortfall(history: History, policy: Policy, machines: Sequence[Machine], wan
 def check_size(history: History, policy: Policy, machines: Sequence[Machine]) -> None:
     """Raises `MustHalt` if the size that the user asks for would lose a keeper's data."""
     if loss := _lost_by_shrinking(history, policy, machines):
+        rebuild = "with --recover origin to rebuild it, " * (not _inherits(history))
         raise MustHalt(
             Exit.USAGE,
-            f"{loss}. Resume with more workers, with --recover origin to rebuild it, or with "
+            f"{loss}. Resume with more workers, {rebuild}or with "
             "--recover lossy to go on without it. Rank 0 keeps its data at any size",
         )
 
@@ -150,14 +163,14 @@ def _has_state(heartbeat: Heartbeat, local_rank: int) -> bool:
     return any(heartbeat.trust[local_rank : local_rank + 1])
 
 
-def check_restore(history: History, policy: Policy, findings: Findings) -> None:
-    """Raises `MustHalt` if a worker could not get its data from the checkpoint."""
+def check_restore(history: History, policy: Policy, findings: Findings) -> list[str]:
+    """What a worker could not get from the checkpoint. Raises `MustHalt` if it may not go on."""
     whole_up_to = max(history.checks.untouched, history.origin)
     # A worker cannot tell a checkpoint with nothing to carry from a live state. But the job has
     # gone on from these, so they lacked nothing, or the user accepted that.
     whole = history.resumed_from - {history.view.start if history.view else 0}
     names = [x for x, step in findings.lost.items() if step > whole_up_to and step not in whole]
-    if (made := [x for x in names if x.startswith(MADE)]) and _is_guarded(policy):
+    if (made := [x for x in names if x.startswith(MADE)]) and _refuses(policy):
         raise MustHalt(
             Exit.USAGE,
             f"the code between `join` and the loop gave {listed(made)} other values than it did "
@@ -165,8 +178,9 @@ def check_restore(history: History, policy: Policy, findings: Findings) -> None:
             "that the job began with. Build the first state as rank 0 did then, with the same seed "
             "on every rank. If training does not depend on them, resume with --recover lossy",
         )
-    if names and _is_guarded(policy):
+    if names and _refuses(policy):
         raise refusal(history, "the checkpoint cannot give it to this program", names)
+    return names
 
 
 def _starts(start: int, kept: Iterable[Heartbeat]) -> list[int]:
@@ -182,8 +196,12 @@ def _needed(history: History) -> list[str]:
 
 
 def _is_guarded(policy: Policy) -> bool:
-    """A rerun, as for `samestep replay`, commits nothing and is compared with the ledger."""
-    return policy.recover is not Recover.LOSSY and policy.replay_from is None
+    return policy.recover is not Recover.LOSSY
+
+
+def _refuses(policy: Policy) -> bool:
+    """A rerun goes on, and its checkpoint says what it lacks. `check_fork` then refuses."""
+    return _is_guarded(policy) and policy.replay_from is None
 
 
 def copy_will_do(policy: Policy) -> bool:
@@ -210,11 +228,16 @@ def refusal(history: History, reason: str, lost: Sequence[str] = ()) -> MustHalt
     if history.finished:
         risk = "the code after the loop could write over the results of this finished job"
         user = "that code"
+    rebuild = (
+        "Resume with --recover origin to rebuild it, which replays "
+        f"{history.cursor - history.origin:,} steps that took {history.run_s:,.0f} s"
+    )
+    if lost and history.view and history.view.start == history.origin > 0:
+        rebuild = "Only the steps of this fork's parent could rebuild it"
     return MustHalt(
         Exit.USAGE,
         f"no worker is left that has {names}, which the program carries "
         f"from pass to pass outside `state` ({reason}). Without it {risk}. "
-        "Resume with --recover origin to rebuild it, which replays "
-        f"{history.cursor - history.origin:,} steps that took {history.run_s:,.0f} s. If {user} "
+        f"{rebuild}. If {user} "
         f"does not depend on it, resume with --recover lossy{remedy}",
     )

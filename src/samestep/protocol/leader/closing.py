@@ -115,7 +115,10 @@ def close_step(
     if step < history.cursor:
         return REPLAYED
     if term.delivery.taken:
-        commit = replace(commit, delivered=term.delivery.taken)
+        commit = replace(commit, delivered=term.delivery.taken, collects=term.delivery.collects)
+    if (tally.findings.saved or history.checks.saved) and (old := history.of_other_edition):
+        commit = replace(commit, outdates=old)
+        term.checkpoint_schedule.hasten()
     if tally.pieces and tally.pieces.sharding != history.sharding:
         commit = replace(commit, sharding=tally.pieces.sharding)
     if tally.pieces and tally.pieces.footprint != history.footprint:
@@ -147,7 +150,7 @@ def _must_save_first(term: Term, view: View, tally: Tally, stopping: Stopping) -
     """Whether a checkpoint of this step has yet to be written, and no fault may skip it."""
     step, schedule = term.directive.step, term.checkpoint_schedule
     names, lasting = tally.findings.names or (), term.roster.policy.keeps(step)
-    stops_next = _stops_next(term) and tally.checked
+    stops_next = _stops_next(term) and tally.checked and not tally.findings.is_late
     metrics = tally.findings.metrics, tally.late_metrics
     if step < term.history.cursor:
         # Names and metrics were given when the job first came here. A lost file is written again.
@@ -164,6 +167,12 @@ def _must_save_first(term: Term, view: View, tally: Tally, stopping: Stopping) -
     if schedule.step != step:
         return False
     draft = Checkpoint(step, 0, 0.0, state_check(tally, term.history), names, lasting, *metrics)
+    draft = replace(
+        draft,
+        delivered=tally.findings.delivered or term.history.delivered,
+        is_late=tally.findings.is_late and step > term.history.origin,
+        lacks=tuple(sorted(term.lacks)),
+    )
     contributors = among_contributors(view, term.directive.following)
     schedule.agreed(draft, contributors, confirmed=settles(term, step), compared=tally.checked)
     if not term.directive.save:

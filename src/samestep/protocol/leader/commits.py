@@ -22,6 +22,7 @@ from samestep.protocol.old_runs import ADDED_RESULTS, TALLY, is_of_first_release
 from samestep.protocol.tally import Tally
 
 _MAX_NAMED = 5
+_HAS_CHANGED = "is not what it was when the job first came to this step"
 
 
 def make_commit(
@@ -84,6 +85,7 @@ def _found_state(tally: Tally, history: History) -> StateCheck:
         keepers={name: each.first for name, each in found.keepers.items()},
         last_keepers={name: each.last for name, each in found.keepers.items()},
         needed=tuple(each.last_needed for each in found.keepers.values()),
+        pieces=tally.pieces_digest,
     )
 
 
@@ -113,11 +115,12 @@ def state_mismatch(history: History, recorded: StateCheck | None, tally: Tally) 
     if recorded is None or not tally.findings.state:
         return ""
     if (found := _found_state(tally, history)).digest == recorded.digest:
-        return ""
+        differ = len({found.pieces, recorded.pieces} - {0}) > 1
+        return f"the sharded state {_HAS_CHANGED}" * differ
     old, new = recorded.part_digests, found.part_digests
     names = _differing_names(sorted(tally.findings.state), old, new) if len(old) == len(new) else []
     what = f"the state's key {_listed(names)}" if names else "the state"
-    return f"{what} is not what it was when the job first came to this step"
+    return f"{what} {_HAS_CHANGED}"
 
 
 def result_mismatch(

@@ -3,6 +3,7 @@
 A step is *settled* once every rank that ran its pass, and is still there, has reported on it. It is
 *taken* once some callback has returned for it. Each commit records how far that has come, and rows
 are only ever sent from there. So a fault can repeat rows, but cannot skip one.
+If the callback changes carried data, a restore takes that count back to its checkpoint's.
 
 Nothing is sent in a view until its machines have voted once. That shows that the program has a
 callback, and that the worker which was rank 0 before is through with its rows.
@@ -25,6 +26,7 @@ class Delivery:
     def __init__(self, port: LeaderPort, history: History) -> None:
         self._port, self._history = port, history
         self._stopping_since: float | None = None
+        self.collects = False  # See `Delivered`.
         self._begin_view()
 
     def _begin_view(self) -> None:
@@ -45,9 +47,14 @@ class Delivery:
 
     def hear(self, heartbeat: Heartbeat) -> None:
         """Takes a member's heartbeat. One from rank 0's machine makes up for lost rows."""
-        self.taken = max(self.taken, heartbeat.delivered)
         view = self._history.view
-        if view is not None and heartbeat.machine.id == view.machines[0].id:
+        is_first = view is not None and heartbeat.machine.id == view.machines[0].id
+        has_voted = view is not None and heartbeat.view == view.number and self._owing is not None
+        # Any other count may be that of a worker which has died with what it had collected.
+        if (is_first and has_voted) or not (heartbeat.collects or self._history.collects):
+            self.taken = max(self.taken, heartbeat.delivered)
+            self.collects |= heartbeat.collects
+        if is_first:
             self._send()
 
     def voted(self, tally: Tally, owing: Collection[int]) -> None:
@@ -57,6 +64,7 @@ class Delivery:
         is_rerun = view.policy is not None and view.policy.replay_from is not None
         if tally.findings.has_callback and not is_rerun and tally.step == self._history.cursor:
             self.taken = max(self.taken, tally.delivered)
+            self.collects |= tally.findings.collects
             self._owing = (view.machines[0].id,) if tally.lagging else owing
 
     def learned(self, entry: Entry) -> None:
@@ -80,7 +88,7 @@ class Delivery:
             self._settled = self.taken
         elif self._owing is not None:
             self._settle(history.cursor, ())
-        return Delivered(self.taken) if self.taken > history.delivered else None
+        return Delivered(self.taken, self.collects) if self.taken > history.delivered else None
 
     def _settle(self, step: int, owing: Collection[int]) -> None:
         """The ledger has the votes on `step`, which tell of the passes before it."""

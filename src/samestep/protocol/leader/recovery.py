@@ -138,15 +138,19 @@ def _begins_again(history: History, policy: Policy) -> bool:
 
 
 def newest_checkpoint(
-    history: History, heartbeats: Mapping[int, Heartbeat], first: int, last: int
+    history: History,
+    heartbeats: Mapping[int, Heartbeat],
+    first: int,
+    last: int,
+    *,
+    lossy: bool = False,
 ) -> tuple[Checkpoint, list[Machine]] | None:
     """The newest checkpoint from `first` to `last` that a live machine has, and who has it.
 
-    Its `digest` is that of their file.
+    Its `digest` is that of their file. Unless `lossy`, none is taken that is outdated.
     """
-    for step in sorted(
-        (each for each in history.checkpoints if first <= each <= last), reverse=True
-    ):
+    steps = set(history.checkpoints).difference(() if lossy else history.outdated)
+    for step in sorted((each for each in steps if first <= each <= last), reverse=True):
         known = history.checkpoints[step]
         keepers = [
             (f, each) for f in known.files for each in heartbeats.values() if f in each.files
@@ -202,7 +206,11 @@ def plan_recovery(
     live, holders = (-1, []) if failing else _live_state(history, machines, heartbeats, policy)
     stateless = carried.needs_no_checkpoint(history)
     if found := newest_checkpoint(
-        history, heartbeats, max(live + 1, last if stateless else history.origin), last
+        history,
+        heartbeats,
+        max(live + 1, last if stateless else history.origin),
+        last,
+        lossy=policy.recover is Recover.LOSSY,
     ):
         checkpoint, keepers = found
         return plan(checkpoint.step, StateSource.CHECKPOINT, checkpoint.digest, keepers)

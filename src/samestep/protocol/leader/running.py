@@ -2,7 +2,16 @@
 
 from msgspec.structs import replace
 
-from samestep.core.entries import Commit, Entry, Matched, Recover, StateSource, Timing, View
+from samestep.core.entries import (
+    Commit,
+    Compared,
+    Entry,
+    Matched,
+    Recover,
+    StateSource,
+    Timing,
+    View,
+)
 from samestep.core.messages.agents import (
     Action,
     Directive,
@@ -51,6 +60,7 @@ class Running:
         self._witness: int | None = None
         self._hashes = self._marks = False
         self._parting: EndOfView | None = None  # It waits until the ranks have compared states.
+        self._has_recorded_parting = False
         # A machine that may be left alone needs a checkpoint, from which its passes can be matched.
         self._may_leave_one = may_leave_one(view)
         self._lacks_copy = self._may_leave_one and term.history.cursor > 0 and self._has_state
@@ -116,7 +126,9 @@ class Running:
                 self._agreement.hear(message.machine, message.start)
         if vote is not None:
             if vote.findings.lost and vote.view == self._view.number:
-                carried.check_restore(self._term.history, self._term.roster.policy, vote.findings)
+                policy = self._term.roster.policy
+                lost = carried.check_restore(self._term.history, policy, vote.findings)
+                self._term.lacks.update(lost if policy.replay_from is not None else ())
             self._tally.add(vote)
             if isinstance(message, Heartbeat) and self._tally.unlisted.intersection(vote.listers):
                 self._term.port.send(message.machine.id, ListAgain(vote.view, self._tally.step))
@@ -220,7 +232,9 @@ class Running:
         if work := self._tally.findings.work:
             for agent in self._unproven_followers():
                 term.port.send(agent, KnownWork(step - 1, work))
-        if (end := self._change_of_machines(step)) and self._leaves_one(end):
+        if (end := self._change_of_machines(step)) and (
+            self._leaves_one(end) or self._drops_keeper(end)
+        ):
             self._parting = end
             term.roster.keep_slow()  # A fault in the meantime calls a swap off.
         elif end:
@@ -278,12 +292,27 @@ class Running:
         narrows = end.resize and self._term.wanted_machines == 1 and 1 in sizes
         return self._has_state and (narrows or (bool(end.leaving) and sizes == [1]))
 
-    def _part(self, end: EndOfView) -> Matched | EndOfView:
+    def _drops_keeper(self, end: EndOfView) -> bool:
+        """Whether a rank may go whose data has come to differ since the last search."""
+        term = self._term
+        shrinks = end.resize and term.wanted_machines < len(self._view.machines)
+        is_level = term.directive.step + 1 >= term.history.cursor and not self._cover.following
+        return (
+            (shrinks or end.has_notice)
+            and is_level
+            and bool(carried.keepers(term.history, term.roster.policy))
+        )
+
+    def _part(self, end: EndOfView) -> Matched | Compared | EndOfView:
         """Call when the ranks have compared their states, without running the step."""
         term, step, machines = self._term, self._tally.step, self._view.machines
         is_matched = term.history.is_matched(step, self._tally.admitted_at.values())
         if is_matched and term.history.matching.upto < step:
             return Matched(step, state_check(self._tally, term.history))
+        state = state_check(self._tally, term.history)
+        if state and self._drops_keeper(end) and not self._has_recorded_parting:
+            self._has_recorded_parting = True
+            return Compared(step, state)
         if not end.has_notice:
             term.roster.replace_slow([x for x in machines if x.id in end.leaving], machines)
         term.unbegun = step

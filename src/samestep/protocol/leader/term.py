@@ -57,6 +57,7 @@ class Term:
         self.stop_tried: int | None = None  # The first step of a view that a stop has waited for.
         self.unbegun: int | None = None  # The next step, until a directive lets workers begin it.
         self.sharing = Sharing.WORKS
+        self.lacks: set[str] = set()  # See `Checkpoint`.
         self.matches_at: int | None = None  # The last step that was held up for a survivor's sake.
         self.commit_us = 0  # How long the ledger took over the last entry.
         self.take_members()

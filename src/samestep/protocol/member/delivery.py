@@ -33,6 +33,7 @@ class RowRelay:
     def taken(self, worker: Worker, taken: RowsTaken) -> bool:
         """Returns whether the leader waits for this news, since no vote will bring it."""
         self._local_workers.delivered = taken.step
+        self._local_workers.collects |= taken.collects
         worker.set_delivering(taken.step if taken.failed else None)
         return _has_closed(worker)
 

@@ -177,6 +177,7 @@ class Heartbeats:
             trust=tuple(worker.trust for worker in workers),
             step=context.step,
             delivered=local_workers.delivered,
+            collects=local_workers.collects,
             run=self.run,
             pieces=tuple(sorted(context.pieces.stock)),
             activity=self._activity(idle=idle),

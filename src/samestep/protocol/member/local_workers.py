@@ -36,6 +36,7 @@ class LocalWorkers:
         self.needs_parts = False  # The program's body has failed on a follower, for lack of a part.
         self.late_metrics: LateMetrics = {}  # They go with the next vote.
         self.delivered = 0  # Likewise. See `Vote`.
+        self.collects = False  # See `Delivered`.
         self.admits_absent = False  # Whether a new worker may follow alone.
         self.needs_own_slots = False  # See `LoopProgress`.
         self._processes = processes

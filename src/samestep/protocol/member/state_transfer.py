@@ -175,6 +175,8 @@ class StateTransfer:
             self._port.disk.keep_program(worker.start, worker.edition)
             worker.edition = ()
         directive = self._directive
+        if worker.local_rank == 0 and (directive.past.collects or self._local_workers.collects):
+            self._local_workers.delivered = 0  # What the last worker had collected is gone.
         order = Admit(
             self._step,
             worker.rank,

@@ -7,6 +7,7 @@ follows, a `Follower` takes the attempt's place.
 
 from samestep.core.entries import Recover, StateSource, View
 from samestep.core.messages.agents import Action, Findings
+from samestep.core.messages.shards import DropRun
 from samestep.core.messages.workers import Committed
 from samestep.core.reduce.spec import Name
 from samestep.protocol.halt import MustHalt
@@ -108,6 +109,8 @@ class Steps:
                 self._follow(view)
                 return
             transfer = self._transfer(view)
+            if directive.action is Action.CLOSE:
+                self._unwind_bodies()
             if directive.save and context.gathering is None and context.place is not None:
                 context.gathering = self.checkpoints.save(view, context.step, transfer)
             transfer.advance(admit=directive.admit and not self._checks_pieces)
@@ -126,6 +129,14 @@ class Steps:
         self.peers.retry_early()
         if context.gathering is not None and context.attempt is not None:
             context.attempt.try_vote()
+
+    def _unwind_bodies(self) -> None:
+        """A body that waits may have changed the state for a moment, so no copy is made in it."""
+        for worker in self._context.local_workers.present:
+            run = worker.run
+            if run and run.assignment.action is Action.RUN and not (run.done or worker.exited):
+                worker.set_run(None)
+                self._port.workers.send(worker.local_rank, DropRun())
 
     def advance_pieces(self) -> None:
         """Call when a piece of sharded state has come, or a worker is done with one."""

@@ -108,6 +108,12 @@ class PieceSaving:
                 return
             for held in pinned:
                 held.readers -= 1
+            changed = [(x, now) for x, now in zip(pinned, blocks, strict=False) if x.block != now]
+            for held, now in changed:
+                held.block = now  # So its next vote differs from the other holders'.
+            if changed:
+                self._end("a piece of the sharded state has changed in memory since its update")
+                return
             self._is_writing_own &= not pinned
             self._writing, self._moved_at = self._writing - 1, context.port.now()
             self.blocks.update(zip(pieces, blocks, strict=True))
