@@ -30,7 +30,9 @@ def contributed(gradient_of, hook=lambda _: None):
 
     model, calls, own = torch.nn.Linear(*SHAPE, bias=False), [], threading.current_thread()
     optimizer = torch.optim.SGD(model.parameters())
-    shards = ShardedOptimizer(model, optimizer, State({"m": model, "o": optimizer}), None, 3)
+    shards = ShardedOptimizer(
+        model, optimizer, State({"m": model, "o": optimizer}), lambda: None, 3
+    )
     shards.sharded = SimpleNamespace(contribute=contribute, finish=finish)
     model.weight.register_post_accumulate_grad_hook(hook)
     with shards.sending(None, 3.0, set()):

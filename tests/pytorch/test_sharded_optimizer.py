@@ -55,7 +55,7 @@ def test_pieces_follow_torchs_update_of_float32_weights(kind, dtype):
 
 def shard(model, optimizer):
     state = State({"model": model, "optimizer": optimizer})
-    return ShardedOptimizer(model, optimizer, state, None, 3), state
+    return ShardedOptimizer(model, optimizer, state, lambda: None, 3), state
 
 
 class Own(optim.Adam):
@@ -101,7 +101,7 @@ def test_what_cannot_be_sharded_is_named(message):
 def test_a_model_off_the_cpu_is_refused():
     model = nn.Linear(2, 3, device="meta")
     with pytest.raises(UsageError, match="'weight' is on meta"):
-        ShardedOptimizer(model, optim.Adam(model.parameters()), State({}), None, 3)
+        ShardedOptimizer(model, optim.Adam(model.parameters()), State({}), lambda: None, 3)
 
 
 @pytest.mark.parametrize(
@@ -139,7 +139,7 @@ def test_only_a_weight_with_no_view_moves_and_the_state_does_not_show_it():
     model = nn.Sequential(nn.Linear(200, 100), nn.Linear(200, 100))
     state = State({"model": model, "optimizer": (optimizer := optim.Adam(model.parameters()))})
     view, address, layout = model[0].weight.detach(), model[1].weight.data_ptr(), state.layout()
-    ShardedOptimizer(model, optimizer, state, None, 3)
+    ShardedOptimizer(model, optimizer, state, lambda: None, 3)
     assert model[0].weight.data_ptr() == view.data_ptr()
     assert model[1].weight.data_ptr() != address
     assert state.layout() == layout
@@ -148,7 +148,9 @@ def test_only_a_weight_with_no_view_moves_and_the_state_does_not_show_it():
 def test_weights_whose_channels_come_last_count_as_saved():
     model = nn.Conv2d(16, 130, 3).to(memory_format=torch.channels_last)
     values = {"model": model, "optimizer": (optimizer := optim.Adam(model.parameters()))}
-    weights = Link.of(ShardedOptimizer(model, optimizer, State(values), None, 3).sharded).weights
+    weights = Link.of(
+        ShardedOptimizer(model, optimizer, State(values), lambda: None, 3).sharded
+    ).weights
     weights.require_saved(values)
     with pytest.raises(UsageError, match="must be in `state`"):
         weights.require_saved({"gaps": model.weight.detach()[:, ::3], "bias": model.bias})

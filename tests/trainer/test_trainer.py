@@ -136,7 +136,7 @@ LIKE_STOCK = {
         "args": BEST
         | {"max_steps": 7, "save_steps": 2, "dataloader_num_workers": 1, "bf16": False},
     },
-    "by epochs, with predictions too many to share": {
+    "by epochs, with whole logits": {
         "logits": True,
         "args": {
             "max_steps": -1,
@@ -176,15 +176,12 @@ def test_it_logs_and_saves_what_the_stock_trainer_does(shell, name):
     assert saved[0] == saved[1] != []
 
 
-def test_the_ranks_share_an_evaluation_with_metrics(shell):
-    """Whichever rank takes the first part waits in it, until the other has done one."""
+def test_each_rank_evaluates_every_batch_once(shell):
     plan = {"kind": "classifier", "held_out": 80, "args": {"max_steps": 1}}
     plan["args"]["skip_memory_metrics"] = False
     ours = Folder(shell, "ours", plan)
-    (ours.path / "meet").touch()
     ours.run("--workers", 2)
-    ranks = ours.lines("batches")
-    assert set(ranks[1:21]) == {"0", "1"}
-    assert len(ranks) < 2 * 40  # It evaluates twice, and each time has 20 batches.
+    # It evaluates twice, and each time has 20 batches.
+    assert sorted(ours.lines("batches")) == ["0"] * 40 + ["1"] * 40
     assert ours.result["last"]["eval_rows"] == 80
     assert "train_mem_cpu_alloc_delta" in ours.result["output"][2]

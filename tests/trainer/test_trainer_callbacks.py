@@ -170,4 +170,8 @@ def test_a_changed_data_set_and_a_replaced_model_are_the_ones_that_are_used(shel
     rows, trained, other, stock = json.loads(kept(command))
     assert (rows, other) == (3, pytest.approx(stock))
     assert other != pytest.approx(trained)
-    assert re.findall("the program carries (.*) from", command.err) == ["`growing.length`"]
+    carried = re.findall(
+        "`(.*?)`", "".join(re.findall("the program carries (.*) from", command.err))
+    )
+    # The stock `prediction_step` fills that config in.
+    assert [each for each in carried if "generation_config" not in each] == ["growing.length"]

@@ -12,7 +12,7 @@ torch = pytest.importorskip("torch")
 pytest.importorskip("accelerate")
 transformers = pytest.importorskip("transformers", minversion="5.3")
 
-from samestep.transformers import TrainerMixin, arguments, hooks  # noqa: E402
+from samestep.transformers import TrainerMixin, arguments, version  # noqa: E402
 
 
 class Trainer(TrainerMixin, transformers.Trainer):
@@ -122,11 +122,11 @@ def test_mistakes_in_the_port_are_named():
         make().train(resume_from_checkpoint=True)
 
 
-@pytest.mark.parametrize("version", ["4.57.1", "6.0.0.dev0"])
-def test_another_version_is_refused(monkeypatch, version):
-    monkeypatch.setattr(hooks.transformers, "__version__", version)
-    with pytest.raises(UsageError, match=f"needs transformers>=.*, not {version}"):
-        hooks.check_version()
+@pytest.mark.parametrize("release", ["4.57.1", "5.28.0", "6.0.0.dev0"])
+def test_another_version_is_refused(monkeypatch, release):
+    monkeypatch.setattr(version.transformers, "__version__", release)
+    with pytest.raises(UsageError, match=f"needs transformers>=.*, not {release}"):
+        version.check_version()
 
 
 def test_samestep_itself_imports_none_of_these_libraries(shell):

@@ -89,11 +89,6 @@ class Faults(transformers.TrainerCallback):
 
     def on_prediction_step(self, args, state, control, **_):
         note("batches", os.environ.get("RANK"))
-        # The first batch is a probe, which one rank computes for all.
-        while Path("meet").exists() and len(seen := Path("batches").read_text().split()) > 1:
-            if len(set(seen[1:])) > 1:
-                break
-            time.sleep(0.05)
 
 
 class Events(transformers.TrainerCallback):

@@ -1,8 +1,8 @@
 """Hugging Face's `Trainer` and TRL's `SFTTrainer`, on samestep. See docs/trainer.md."""
 
-from samestep.transformers import hooks, ranks
+from samestep.transformers import ranks, version
 
-hooks.check_version()  # Another version may lack what the mixin imports.
+version.check_version()  # Another version may lack what the mixin imports.
 ranks.keep_accelerate_alone()
 
 from samestep.transformers.mixin import TrainerMixin  # noqa: E402

@@ -7,12 +7,14 @@ check would then show that a new worker lacks it. So it counts as data that the 
 from types import FunctionType
 from typing import Any
 
+from transformers import TrainerCallback
+
 from samestep.core.errors import UsageError
 from samestep.state.digest import digests
 from samestep.state.holders import spots
 from samestep.state.outside.kinds import has_state_dict, is_own_code, is_scratch
 from samestep.state.tree import is_array
-from samestep.transformers.reporters import is_logger
+from samestep.transformers.reporters import Reporters, is_logger
 
 
 def callbacks_of(trainer: Any) -> list[Any]:
@@ -23,6 +25,12 @@ def callbacks_of(trainer: Any) -> list[Any]:
         if not type(each).__module__.startswith(("transformers.", "samestep."))
         if not (is_logger(each) or is_scratch(each))
     ]
+
+
+def listens(callback: Any, event: str) -> bool:
+    method = getattr(callback, event, None)
+    is_idle = getattr(method, "__func__", method) in (None, getattr(TrainerCallback, event))
+    return not (is_idle or isinstance(callback, Reporters))
 
 
 def searched(callback: Any) -> Any:
@@ -50,24 +58,34 @@ class EarlyCopies:
     """
 
     def __init__(self, trainer: Any) -> None:
-        self._trainer, self._makers = trainer, list[str]()
+        self._trainer, self._deeds = trainer, list[str]()
         self._had = self._arrays()
 
     def note(self) -> None:
-        now = self._arrays()
-        self._makers = [name for key, (name, _) in now.items() if key not in self._had]
+        trainer, now = self._trainer, self._arrays().items()
+        self._deeds = [f"{name} made tensors" for key, (name, _) in now if key not in self._had]
+        self._deeds += (
+            f"{type(each).__name__} heard the result of eval_on_start"
+            for each in callbacks_of(trainer)
+            if trainer.args.eval_on_start
+            if listens(each, "on_evaluate") or listens(each, "on_log")
+        )
         self._had, self._weights = {}, self._digests()
 
-    def check(self) -> None:
-        if self._digests() != self._weights:
+    def check(self) -> bool:
+        """Returns whether those events saw the job's weights, as far as that matters."""
+        is_same = self._digests() == self._weights
+        if self._deeds and not is_same:
             raise UsageError(
-                f"{self._makers[0]} made tensors before the job began, when this worker had other "
-                "weights than the job's first. Call transformers.set_seed with one seed on all "
-                "ranks before you make the model"
+                f"{self._deeds[0]} before the job began, when this worker had other weights than "
+                "the job's first. Call transformers.set_seed with one seed on all ranks before "
+                "you make the model"
             )
+        return is_same
 
     def _digests(self) -> dict[str, int]:
-        return digests({"model": self._trainer.model}) if self._makers else {}
+        matters = self._deeds or self._trainer.args.eval_on_start
+        return digests({"model": self._trainer.model}) if matters else {}
 
     def _arrays(self) -> dict[int, tuple[str, Any]]:
         """Those that callbacks hold, by their ids, but for the model's own."""

@@ -8,14 +8,12 @@ from typing import TYPE_CHECKING, Any
 
 from transformers import Trainer
 from transformers.integrations.neftune import deactivate_neftune
-from transformers.trainer_utils import EvalLoopOutput
 
 from samestep.core.errors import UsageError
 from samestep.core.order.steps import whole_number
-from samestep.transformers import exports, hooks
+from samestep.transformers import evaluation, hooks
 from samestep.transformers.arguments import check_arguments
 from samestep.transformers.callbacks import callbacks_of, searched
-from samestep.transformers.evaluation import Evaluation
 from samestep.transformers.tallies import Tally
 from samestep.transformers.training import Training
 from samestep.worker.job import Job
@@ -138,33 +136,33 @@ class TrainerMixin(_Base):  # type: ignore[misc]
         arguments = dataloader, description, prediction_loss_only, ignore_keys, metric_key_prefix
         stock_loop: Any = partial(super().evaluation_loop, *arguments)
         job, training = self._samestep.job, self._samestep.training
-        if job is None or training is None:
+        if training is None:
             return stock_loop()
-        evaluation = Evaluation(self, job, dataloader, ignore_keys, metric_key_prefix)
-        # Only the stock `evaluate` is known to want nothing but the stock loop's metrics.
-        is_stock = stock_loop.func.__code__ is Trainer.evaluation_loop.__code__
-        if not (is_stock and sys._getframe(1).f_code is Trainer.evaluate.__code__):
-            with self._unhurried():
-                return evaluation.here(stock_loop)
-        self.model.eval()
-        loss_only = bool(prediction_loss_only or self.args.prediction_loss_only)
-        metrics = evaluation.shared(loss_only=loss_only)
-        if metrics is None:
-            with self._unhurried():
-                metrics = evaluation.once(lambda: evaluation.here(stock_loop).metrics, "whole")
+        with self._unhurried():
+            output = evaluation.evaluate(self, stock_loop, metric_key_prefix)
+        if sys._getframe(1).f_code is Trainer.predict.__code__:
+            return output
         for name, count in training.progress.trls_count().items():
-            metrics[f"{metric_key_prefix}_{name}"] = count
-        if training.is_scheduled:
+            output.metrics[f"{metric_key_prefix}_{name}"] = count
+        # Another caller may be one rank alone, or log something else.
+        if job and training.is_scheduled and sys._getframe(1).f_code is Trainer.evaluate.__code__:
+            metrics = evaluation.agreed(job, output.metrics, metric_key_prefix)
+            output.metrics.update({x: y for x, y in metrics.items() if isinstance(y, int | float)})
             training.progress.remember(metrics)
-        records = len(dataloader.dataset) if hasattr(dataloader.dataset, "__len__") else 0
-        return EvalLoopOutput(None, None, metrics, records)
+        return output
+
+    def _get_dataloader(self, *arguments: Any, **options: Any) -> Any:
+        """No loader keeps its processes, whose data and generators a restart would lose."""
+        args = self.args
+        asked, args.dataloader_persistent_workers = args.dataloader_persistent_workers, False
+        try:
+            return super()._get_dataloader(*arguments, **options)
+        finally:
+            args.dataloader_persistent_workers = asked
 
     def _save_checkpoint(self, model: Any, trial: Any) -> None:
         assert self._samestep.training is not None
-        if self.args.should_save:
-            with self._unhurried():
-                folder = self._samestep.training.progress.folder(self.state.global_step)
-                exports.export(self, folder)
+        self._samestep.training.save()
 
     def _unhurried(self) -> AbstractContextManager[None]:
         return self.job.unhurried() if self.job and self.is_in_train else nullcontext()

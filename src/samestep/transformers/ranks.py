@@ -6,8 +6,10 @@ It would otherwise find a rank in the environment, and start `torch.distributed`
 
 import os
 from functools import wraps
+from types import SimpleNamespace
 from typing import Any
 
+from accelerate.data_loader import DataLoaderDispatcher
 from accelerate.state import PartialState
 
 from samestep.worker.start.program import Program
@@ -36,9 +38,22 @@ def keep_accelerate_alone() -> None:
         self.local_process_index = int(hidden.get("LOCAL_RANK", 0))
 
     PartialState.__init__ = alone
+    _read_streams_on_every_rank()
     if PartialState._shared_state:  # The program made its arguments first.
         PartialState().process_index = int(os.environ.get("RANK", 0))
         PartialState().local_process_index = int(os.environ.get("LOCAL_RANK", 0))
+
+
+def _read_streams_on_every_rank() -> None:
+    """Accelerate's loader of a stream reads only on rank 0, which sends to its peers."""
+    stock = DataLoaderDispatcher.__init__
+
+    @wraps(stock)
+    def alone(self: Any, *arguments: Any, **options: Any) -> None:
+        stock(self, *arguments, **options)
+        self.state = SimpleNamespace(**vars(self.state) | {"process_index": 0})
+
+    DataLoaderDispatcher.__init__ = alone
 
 
 def follow(trainer: Any, rank: int) -> None:

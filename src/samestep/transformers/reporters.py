@@ -1,6 +1,8 @@
 """The progress bar and the loggers of `report_to`, which run on whichever worker is rank 0.
 
 A pass may be lost or replayed. So its numbers go into the ledger, and reach the loggers from there.
+A logger may keep rows in memory, and lose them with its process. So a new rank 0 first sends the
+earlier ones again.
 """
 
 import copy
@@ -32,6 +34,7 @@ class Reporters:
         self._bars = [each for each in callbacks if isinstance(each, ProgressCallback)]
         self._job: Job | None = None
         self._begun = False
+        self._sent = -1  # The loggers of this process have the logs up to this `global_step`.
         self.step: Step | None = None
         """The one whose pass is running."""
         callbacks[:] = [x for x in callbacks if x not in (*self._loggers, *self._bars)] + [self]
@@ -56,17 +59,31 @@ class Reporters:
         if rest:
             self._tell(self._loggers, "on_log", *arguments, logs=rest, **context)
 
+    def send_again(self, last: int) -> None:
+        """Sends the logs up to that `global_step` which this process has not sent."""
+        first, self._sent = self._sent + 1, max(last, self._sent)
+        # TensorBoard's callback flushes each row. But the ledger has none from before step 0.
+        loggers = [x for x in self._loggers if not (last and isinstance(x, TensorBoardCallback))]
+        for entry in self._trainer.state.log_history if loggers and first <= last else ():
+            if first <= entry.get("step", -1) <= last:
+                self._send(loggers, entry["step"], {x: entry[x] for x in entry if x != "step"})
+
     def _deliver(self, number: int, row: dict[str, float]) -> None:
+        self.send_again(number)
+        self._sent = number + 1
         if "epoch" not in row:  # Every log has that.
             return
         logs = {name: value for name, value in row.items() if name not in (LOSS, GRAD_NORM)}
         if _LOGGED_LOSS in logs:
             logs |= {LOSS: logs.pop(_LOGGED_LOSS), GRAD_NORM: row[GRAD_NORM]}
+        self._send(self._loggers, number + 1, logs)
+
+    def _send(self, loggers: list[Any], step: int, logs: dict[str, Any]) -> None:
         trainer, state = self._trainer, copy.copy(self._trainer.state)
-        state.global_step, state.epoch, state.is_world_process_zero = number + 1, row["epoch"], True
+        state.global_step, state.epoch, state.is_world_process_zero = step, logs.get("epoch"), True
         context = {name: x for name, x in vars(self._handler).items() if name != "callbacks"}
         control = copy.copy(trainer.control)
-        self._tell(self._loggers, "on_log", trainer.args, state, control, logs=logs, **context)
+        self._tell(loggers, "on_log", trainer.args, state, control, logs=logs, **context)
 
     def _tell(
         self, callbacks: list[Any], event: str, args: Any, state: Any, control: Any, **context: Any

@@ -1,48 +1,51 @@
 """One micro-batch of a trainer, as a slot."""
 
 from collections.abc import Callable
+from copy import copy
 from typing import Any
 
-from samestep.state.holders import spots
-from samestep.state.outside.kinds import attributes_of
-from samestep.state.tree import CONTAINERS, is_array
+import torch
+from torch.utils._pytree import tree_map_only
+
 from samestep.torch.body import LossFunction
 from samestep.transformers import tallies
-from samestep.transformers.callbacks import own_methods, run_by_passes
-from samestep.worker.function_digests import sampled_digest
+from samestep.transformers.callbacks import run_by_passes
+from samestep.transformers.forked import Forked
 from samestep.worker.seeding import generators_kept, prepare_seed, seed_generators
 from samestep.worker.step import Part
 
 
-class _Forked:
-    """Whether the preparers' copies of the data set and the collator still equal this process's.
+class _Count(torch.Tensor):
+    """A `num_items_in_batch` that tells whether the loss has made use of it."""
 
-    The stock loader forks anew in each epoch, so a callback may change those.
-    """
+    plain: torch.Tensor
+    is_used = False
 
-    def __init__(self, trainer: Any) -> None:
-        owners = [x for x in (trainer.train_dataset, trainer.data_collator) if type(x) is not list]
-        skipped = trainer, trainer.model, trainer.processing_class
-        inner = (x for _, x in spots(owners, skipped) if not any(x is each for each in skipped))
-        self._objects = owners + [x for x in inner if not (type(x) in CONTAINERS or is_array(x))]
-        self._methods = own_methods(self._objects)  # They lead to the globals that they read.
-        self._first, self._step, self._is_current = self._digest(), -1, True
+    @classmethod
+    def __torch_function__(cls, function: Any, _: Any, args: Any = (), kwargs: Any = None) -> Any:
+        def use(count: _Count) -> torch.Tensor:
+            count.is_used = True
+            return count.plain
 
-    def is_current(self, step: int) -> bool:
-        if self._is_current and step != self._step:
-            self._step, self._is_current = step, self._digest() == self._first
-        return self._is_current
-
-    def _digest(self) -> int:
-        return sampled_digest([self._methods, [(x, attributes_of(x)) for x in self._objects]])
+        args, kwargs = tree_map_only(cls, use, (args, kwargs or {}))
+        return function(*args, **kwargs)
 
 
-def slot_functions(trainer: Any, loader: Any) -> tuple[Callable[[Part], Any], LossFunction]:
-    """The function that collates a part, and the one that gives its loss."""
+def _watched(count: Any) -> Any:
+    if not torch.is_tensor(count):
+        return count
+    watched = count.as_subclass(_Count)
+    watched.plain = count
+    return watched
+
+
+def slot_functions(
+    trainer: Any, loader: Any, forked: Forked | None, mirrors: Any, begin: Callable[[], None]
+) -> tuple[Callable[[Part], Any], LossFunction]:
+    """The function that collates a part, and the one that gives its loss, after `begin`."""
     # The search for carried data follows a closure's cells, and so finds what these read.
-    data, collator, compute_loss = loader.dataset, loader.collate_fn, trainer.compute_loss
-    also_read = run_by_passes(trainer)
-    forked = _Forked(trainer) if trainer.args.dataloader_num_workers else None
+    data, collator, seed = loader.dataset, loader.collate_fn, trainer.args.seed
+    also_read = trainer.compute_loss, run_by_passes(trainer), mirrors
 
     def collate(part: Part) -> Any:
         ids = part.ids.tolist()
@@ -55,20 +58,27 @@ def slot_functions(trainer: Any, loader: Any) -> tuple[Callable[[Part], Any], Lo
         if forked.is_current(part.step):
             return part.prepared
         with generators_kept():  # With a preparer's draws, it does not matter who collates.
-            seed_generators(prepare_seed(trainer.args.seed, part.step, part.slot))
+            seed_generators(prepare_seed(seed, part.step, part.slot))
             return collate(part)
 
     def mean_loss(part: Part) -> Any:
         _ = also_read
+        begin()
         inputs = trainer._prepare_inputs(batch_of(part))
         # The stock loop divides each sum by the step's tokens. A mean with its count is the same.
         count = trainer._get_num_items_in_batch([inputs], trainer.args.device)
+        given = _watched(count)
         with tallies.counting(trainer) as tally:
             tally.sums[tallies.FLOS] = trainer.floating_point_ops(inputs)
-            trainer._track_num_input_tokens(inputs)
             with trainer.compute_loss_context_manager():
-                loss = compute_loss(trainer.model_wrapped, inputs, num_items_in_batch=count)
-        by_records = count is None or trainer.loss_is_scaled_for_ga is False
+                loss = trainer.compute_loss(
+                    trainer.model_wrapped, copy(inputs), num_items_in_batch=given
+                )
+            trainer._track_num_input_tokens(inputs)
+        if (is_by_count := trainer.loss_is_scaled_for_ga) is None:
+            # A model's own mean over no label is NaN, and counts for nothing.
+            is_by_count = getattr(given, "is_used", True) or bool(count == 0 and loss.isnan())
+        by_records = count is None or not is_by_count
         return loss, len(part.ids) if by_records else count, dict(tally.sums)
 
     return collate, mean_loss

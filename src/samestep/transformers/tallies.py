@@ -29,24 +29,28 @@ class Tally:
 @contextmanager
 def counting(trainer: Any) -> Iterator[Tally]:
     """The tally has TRL's metrics afterwards, and what `compute_loss` has given to `log`."""
-    tally, own = Tally(), vars(trainer)
-    fresh = {"_metrics": defaultdict(lambda: defaultdict(list)), "_total_train_tokens": 0}
+    tally, own, training = Tally(), vars(trainer), trainer._samestep.training
+    tokens = training.progress.tokens if training else 0
+    fresh: dict[str, Any] = {
+        "_metrics": defaultdict(lambda: defaultdict(list)),
+        "_total_train_tokens": tokens,
+    }
     kept = {name: own[name] for name in fresh} if is_trls(trainer) else {}
     own.update({name: fresh[name] for name in kept})
-    seen, trainer.state.num_input_tokens_seen = trainer.state.num_input_tokens_seen, 0
+    seen, outer = trainer.state.num_input_tokens_seen, trainer._samestep.tally
     trainer._samestep.tally = tally
     try:
         yield tally
-        tally.sums[INPUT_TOKENS] = trainer.state.num_input_tokens_seen
+        tally.sums[INPUT_TOKENS] = trainer.state.num_input_tokens_seen - seen
         if kept:
-            tally.sums[TOKENS] = trainer._total_train_tokens
+            tally.sums[TOKENS] = trainer._total_train_tokens - tokens
             for lists in trainer._metrics.values():
                 for name in sorted(lists.keys() - {TOKENS}):
                     for value in lists[name]:
                         tally.add({name: value})
     finally:
         own.update(kept)
-        trainer.state.num_input_tokens_seen, trainer._samestep.tally = seen, None
+        trainer.state.num_input_tokens_seen, trainer._samestep.tally = seen, outer
 
 
 def is_trls(trainer: Any) -> bool:

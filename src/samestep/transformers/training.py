@@ -21,9 +21,11 @@ from samestep.data.manifest import Manifest
 from samestep.state.outside.kinds import has_state_dict
 from samestep.torch import backward, train
 from samestep.torch.sums import GRAD_NORM
-from samestep.transformers import exports, ranks
+from samestep.transformers import hooks, ranks
+from samestep.transformers.belongings import Belongings
 from samestep.transformers.callbacks import EarlyCopies
-from samestep.transformers.hooks import listener
+from samestep.transformers.exports import Exports
+from samestep.transformers.forked import Forked
 from samestep.transformers.progress import Progress
 from samestep.transformers.reporters import Reporters
 from samestep.transformers.slots import slot_functions
@@ -45,15 +47,12 @@ class Training:
         self._steps_in_epoch = -(-self._records // self._batch)
         by_epochs = math.ceil(args.num_train_epochs * self._steps_in_epoch)
         self._steps = args.max_steps if args.max_steps > 0 else by_epochs
+        hooks.check_loader(self._loader, size)
         self._set_up()
-        shard = self._options.shard
-        self._needs_gradients = listener(trainer, "on_pre_optimizer_step") or (
-            not shard and listener(trainer, "on_optimizer_step")
-        )
         self.progress, self._reporters = Progress(trainer), Reporters(trainer)
         self.is_scheduled = False
         """Whether the evaluation under way is one that every rank makes."""
-        self._began = time.time()
+        self._began, self._has_ended = time.time(), False
 
     def _set_up(self) -> None:
         trainer, handler = self._trainer, self._trainer.callback_handler
@@ -75,10 +74,14 @@ class Training:
     def run(self) -> Any:
         trainer, options = self._trainer, self._options
         copies = EarlyCopies(trainer)
-        for event in "on_train_begin", "on_epoch_begin", "on_step_begin":
-            self._fire(event)
+        self._fire("on_train_begin")
+        if self._args.eval_on_start:
+            trainer._evaluate(None, self._ignore_keys, skip_scheduler=True)
+        self._begin_step(0)
         copies.note()
-        trainer.model_wrapped.train()
+        self._fixtures = hooks.Fixtures(trainer, self._loader.dataset)
+        self._fixtures.check(0, self._records)
+        self.progress.history.begin(trainer.state.log_history)
         data, batch, steps = Manifest.from_counts([self._records]), self._batch, self._steps
         with join(
             data,
@@ -89,30 +92,78 @@ class Training:
             balance=options.balance,
             state=self._state(),
         ) as job:
-            copies.check()
-            options.job = job
+            if not copies.check():
+                with job.unhurried():
+                    self._evaluate_start_again()
+            options.job = self._job = job
             self._reporters.attach(job)
             ranks.follow(trainer, job.rank)
-            if self._args.eval_on_start and job._first_step == 0:
-                control = dict(vars(trainer.control))
-                trainer._evaluate(None, self._ignore_keys, skip_scheduler=True)
-                vars(trainer.control).update(control)
-                trainer.model_wrapped.train()
-            self._began, is_first = time.time(), True
-            firsts = {name: x for name, x in vars(trainer).items() if name in _REPLACED}
-            for step, loss in self._loop(job):
-                if is_first:  # Speeds are those of this process.
-                    options.first_tokens = trainer.state.num_input_tokens_seen
-                    is_first = False
-                ranks.follow(trainer, job.rank)
-                self._reporters.step = step
-                stops = self._pass(step, loss.item())
-                self._reporters.step = None
-                self._put_back(firsts)
-                if stops:
-                    break
-        ranks.follow(trainer, job.rank)
+            self._exports = Exports(trainer, self.progress, job)
+            self._belongings = Belongings(trainer, self._loader, self.progress)
+            type(trainer).in_training["of"] = self._belongings.mirrors
+            try:
+                self._run_passes(job)
+            finally:
+                if not self._has_ended:
+                    self._exports.take_back()
+        self._arrive(job.rank)
+        self._exports.make_up()
         return self._finalize_training(job)
+
+    def save(self) -> None:
+        self._exports.save(is_replay=self._job._loop.assignment.replayed)
+
+    def _evaluate_start_again(self) -> None:
+        """The first time, this worker had weights of its own. No callback has heard of that."""
+        trainer, history = self._trainer, self._trainer.state.log_history
+        history[:] = [x for x in history if not any(name.startswith("eval_") for name in x)]
+        control = dict(vars(trainer.control))
+        trainer._evaluate(None, self._ignore_keys, skip_scheduler=True)
+        vars(trainer.control).update(control)
+        trainer.model_wrapped.train()
+        self.progress.history.begin(history)
+
+    def _run_passes(self, job: Job) -> None:
+        trainer = self._trainer
+        self._began, is_first = time.time(), True
+        firsts = {name: x for name, x in vars(trainer).items() if name in _REPLACED}
+        for step, loss in self._loop(job):
+            self._arrive(job.rank)
+            self._exports.take_back()
+            if is_first:  # Speeds are those of this process.
+                self._options.first_tokens = trainer.state.num_input_tokens_seen
+                is_first = False
+            self._reporters.step, logged = step, len(trainer.state.log_history)
+            stops = self._pass(step, loss.item())
+            self._reporters.step = None
+            self._put_back(firsts)
+            self._fixtures.check(step.number + 1, self._records)
+            self.progress.end_pass()
+            self.progress.history.note(trainer.state.log_history, logged)
+            self._belongings.note()
+            if stops:
+                break
+        self._has_ended = True
+
+    def _arrive(self, rank: int) -> None:
+        """Call when the loop hands over. It may have restored the data, or changed the rank."""
+        self._belongings.put_back()
+        ranks.follow(self._trainer, rank)
+
+    def _begin_slot(self) -> None:
+        own = self._job._loop.assignment  # `job.rank` may be that of a rank which it stands in for.
+        self._arrive(own.rank)
+        if not own.replayed:
+            self._exports.make_up()
+
+    def _begin_step(self, number: int) -> None:
+        epoch, place = divmod(number, self._steps_in_epoch)
+        if not place:
+            self._fire("on_epoch_begin")
+            if hasattr(self._loader.dataset, "set_epoch"):
+                self._loader.dataset.set_epoch(epoch)
+        self._fire("on_step_begin")
+        self._trainer.model_wrapped.train()
 
     def _put_back(self, firsts: dict[str, Any]) -> None:
         own = vars(self._trainer)
@@ -134,15 +185,18 @@ class Training:
 
     def _loop(self, job: Job) -> Iterator[tuple[Step, torch.Tensor]]:
         trainer, options = self._trainer, self._options
-        prepare, loss = slot_functions(trainer, self._loader)
-        workers = self._args.dataloader_num_workers
-        ahead = {"prepare": prepare, "preparers": workers} if workers else {}
-        if self._needs_gradients:
+        workers, mirrors = self._args.dataloader_num_workers, self._belongings.mirrors
+        forked = Forked(trainer, self._loader, self._steps_in_epoch) if workers else None
+        prepare, loss = slot_functions(trainer, self._loader, forked, mirrors, self._begin_slot)
+        ahead = {"prepare": prepare, "preparers": workers} if forked and forked.is_usable else {}
+        if self._fixtures.gradients_reader:
             return backward(job, trainer.model, loss, **ahead)
         sharding = {"shard": options.shard, "copies": options.copies}
-        return train(job, trainer.model, trainer.optimizer, loss, self._clip(), **sharding, **ahead)
+        return train(job, trainer.model, trainer.optimizer, loss, self._clip, **sharding, **ahead)
 
     def _clip(self) -> float | None:
+        if self._job._loop._begun:  # This rank may have had no slot.
+            self._belongings.put_back()
         limit: float | None = self._args.max_grad_norm
         return limit if limit and limit > 0 else None
 
@@ -150,7 +204,8 @@ class Training:
         """Returns whether a callback has ended the training early."""
         trainer, state = self._trainer, self._trainer.state
         self.progress.add_step(loss, step.metrics)
-        if self._needs_gradients:
+        self.progress.has_saved = False
+        if self._fixtures.gradients_reader:
             parameters, limit = trainer.model.parameters(), self._clip() or math.inf
             step.metrics[GRAD_NORM] = torch.nn.utils.clip_grad_norm_(parameters, limit).item()
             self._fire("on_pre_optimizer_step")
@@ -175,8 +230,7 @@ class Training:
         is_last = state.global_step == self._steps
         trainer.control.should_training_stop = False  # The job may be extended, or forked.
         if not (stops or is_last):
-            for event in ["on_epoch_begin"] * ends_epoch + ["on_step_begin"]:
-                self._fire(event)
+            self._begin_step(step.number + 1)
         trainer.model_wrapped.train()
         return stops and not is_last
 
@@ -191,12 +245,14 @@ class Training:
             metrics = trainer._evaluate(None, self._ignore_keys)
             self.is_scheduled = False
             is_best = trainer._determine_best_metric(metrics=metrics, trial=None)
+            progress.note_best_folder()
             if is_best and self._args.load_best_model_at_end:
                 progress.keep_best()
             if self._args.save_strategy == "best":
                 trainer.control.should_save = is_best
         if trainer.control.should_save:
-            progress.note_saved()
+            progress.has_saved = True
+            progress.note_best_folder()
             trainer._save_checkpoint(trainer.model_wrapped, None)
             self._fire("on_save")
 
@@ -208,9 +264,10 @@ class Training:
         metrics = speed_metrics("train", self._began, steps * self._batch, steps)
         metrics |= {"total_flos": state.total_flos, "train_loss": loss}
         trainer._memory_tracker.stop_and_update_metrics(metrics)
+        if state.is_world_process_zero:
+            self._reporters.send_again(state.global_step)
         trainer.log(metrics)
-        if progress.load_best():
-            exports.settle_best(trainer, progress)
+        self._exports.finish(has_best=progress.load_best())
         self._fire("on_train_end")
         self._reporters.give_back()
         return TrainOutput(state.global_step, loss, metrics)

@@ -282,6 +282,7 @@ class Loop:
             self._has_declared = True
         while not isinstance(go := self._session.receive()[0], Go):
             pass  # Results for a run that was abandoned.
+        self.assignment = go.assignment
         seen.finished = go.assignment.action is Action.FINISH
         place = go.assignment.rank, go.assignment.world_size
         if place != (self.rank, self.world_size):

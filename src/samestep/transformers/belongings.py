@@ -1,0 +1,106 @@
+"""What a trainer has besides the job's state, shown to the search for carried data.
+
+That search enters no plain object of a library, such as the arguments, `TrainerState`, a collator
+or a model's config. So after each pass their attributes are mirrored in dicts, which it saves and
+restores, and a new process copies them back. See journal/trainer-rule.md.
+"""
+
+import json
+from collections import UserDict
+from collections.abc import Iterator
+from enum import Enum
+from types import FunctionType, MethodType, ModuleType
+from typing import Any
+
+from torch import nn
+from transformers import PreTrainedTokenizerBase
+
+from samestep.state.holders import LONGEST_ATTRIBUTE
+from samestep.state.outside.kinds import has_state_dict, is_own_code, is_scratch
+from samestep.state.tree import is_array
+from samestep.transformers.progress import OF_STATE, Progress
+
+# `Progress` restores these, or they depend on the rank.
+_NOT_OF_STATE = {*OF_STATE, "log_history", "best_model_checkpoint", "is_world_process_zero"}
+# `save_pretrained` writes these into a config, on the one rank that saves.
+_OF_SAVING = {"architectures", "dtype", "transformers_version", "auto_map"}
+_OF_SAVING |= {"base_model_name_or_path", "auto_mapping"}
+_NOT_MIRRORED = {*_OF_SAVING, "_fingerprint", "distributed_state"}
+_NO_DATA = type, ModuleType, FunctionType, MethodType, Enum, UserDict, PreTrainedTokenizerBase
+_LIBRARIES = "transformers.", "peft.", "trl.", "torch.utils.data.", "datasets.arrow_dataset"
+
+
+class Belongings:
+    """Make it when the loop is about to begin."""
+
+    def __init__(self, trainer: Any, loader: Any, progress: Progress) -> None:
+        self._trainer, self._history = trainer, progress.history
+        roots = {"args": trainer.args, "model": trainer.model}
+        roots |= {"data_collator": trainer.data_collator, "collate_fn": loader.collate_fn}
+        roots |= {"train_dataset": loader.dataset, "eval_dataset": trainer.eval_dataset}
+        self._owners = dict(_of_libraries(roots, trainer))
+        self._first_callbacks = list(trainer.callback_handler.callbacks)
+        self._is_new = True
+        self.mirrors: dict[str, Any] = {name: {} for name, _, _ in self._tables()}
+        self.mirrors |= {"callbacks": [], "log_history": self._history.carried}
+        self.note()
+
+    def note(self) -> None:
+        """Call after each pass."""
+        for name, table, left_out in self._tables():
+            _copy(table, self.mirrors[name], left_out)
+        places = {id(each): at for at, each in enumerate(self._first_callbacks)}
+        callbacks = self._trainer.callback_handler.callbacks
+        self.mirrors["callbacks"][:] = [places.get(id(each), each) for each in callbacks]
+
+    def put_back(self) -> None:
+        """Call once the loop has begun, before the program's code. Only the first call acts."""
+        if not self._is_new:
+            return
+        self._is_new = False
+        for name, table, left_out in self._tables():
+            _copy(self.mirrors[name], table, left_out)
+        self._trainer.callback_handler.callbacks[:] = [
+            self._first_callbacks[x] if type(x) is int else x for x in self.mirrors["callbacks"]
+        ]
+        self._history.carried = lines = self.mirrors["log_history"]
+        if lines:
+            self._trainer.state.log_history = list(map(json.loads, lines))
+
+    def _tables(self) -> Iterator[tuple[str, dict[str, Any], set[str]]]:
+        yield "state", vars(self._trainer.state), _NOT_OF_STATE
+        for name, owner in self._owners.items():
+            yield name, vars(owner), _NOT_MIRRORED
+
+
+def _copy(source: dict[str, Any], target: dict[str, Any], left_out: set[str]) -> None:
+    for name in target.keys() - source.keys() - left_out:
+        del target[name]
+    target.update({name: x for name, x in source.items() if name not in left_out})
+
+
+def _of_libraries(roots: dict[str, Any], trainer: Any) -> Iterator[tuple[str, Any]]:
+    """The plain objects of libraries that the roots lead to, by their paths."""
+    todo, seen = list(roots.items()), {id(trainer), id(trainer.state), id(trainer.control)}
+    for path, value in todo:
+        if id(value) in seen or isinstance(value, _NO_DATA) or is_array(value):
+            continue
+        seen.add(id(value))
+        kind, inside = type(value), list[tuple[Any, Any]]()
+        if isinstance(value, dict | list | tuple):
+            if len(value) <= LONGEST_ATTRIBUTE:
+                items = value.items() if isinstance(value, dict) else enumerate(value)
+                # A list of lists or dicts is records. The search reads those itself.
+                inside += (x for x in items if hasattr(x[1], "__dict__"))
+        elif hasattr(value, "__dict__") and not is_scratch(value):
+            is_own = any(map(is_own_code, kind.__mro__))
+            is_known = kind.__module__.startswith(_LIBRARIES)
+            if is_known and not (is_own or has_state_dict(kind)):
+                yield path, value
+            if is_own or is_known or isinstance(value, nn.Module):
+                inside += vars(value).items()
+        todo += (
+            (path if key == "_modules" else f"{path}.{key}", each)
+            for key, each in inside
+            if type(key) in (str, int)
+        )
