@@ -3,6 +3,7 @@
 import json
 import shutil
 
+import numpy as np
 import pytest
 
 import samestep
@@ -60,3 +61,29 @@ def test_a_resume_on_the_grown_corpus_says_so_and_so_does_verify(shell):
     resumed = run([(0, "old.json"), (3, "new.json")], 6, "--workers", 3)
     assert resumed.err.count(words := "from step 3 the source new repeats records") == 1
     assert words in shell.run("verify", "--dir", "run").out
+
+
+def remarks(shell):
+    phases = [(0, shell.folder / "old.json"), (3, shell.folder / "new.json")]
+    return list(overlaps(samestep.Phases(phases)))
+
+
+def test_a_copy_whose_folders_reuse_names_and_whose_new_files_come_first(shell):
+    (old := shell.folder / "old").mkdir()
+    for n in range(20):
+        write(old / "bc"[n // 10], n % 10, [100 + n])
+    new = shutil.copytree(old, shell.folder / "new")
+    for n in range(10):
+        write(new / "a", n, [200 + n])
+    for name in ("old", "new"):
+        shell.run("index", name, "-o", f"{name}.json")
+    (remark,) = remarks(shell)
+    assert f"{new}/b/0.jsonl" in remark
+
+
+def test_the_same_tokens_in_longer_windows(shell):
+    np.save(shell.folder / "a.npy", np.arange(1024))
+    for name, window in (("old", 8), ("new", 16)):
+        shell.run("index", "a.npy", "--window", window, "-o", f"{name}.json")
+    (remark,) = remarks(shell)
+    assert "a.npy" in remark

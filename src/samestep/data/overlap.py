@@ -7,17 +7,18 @@ repeats what the job has read. That may be meant, as when the best of a corpus i
 import os
 from collections.abc import Iterator
 from contextlib import suppress
-from itertools import islice
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from samestep.core.errors import DataError
-from samestep.data.manifest import Files, Manifest, Source
+from samestep.data.manifest import Files, Layout, Manifest, Source
 from samestep.data.table import read_entries
 
 _MOST_PROBES = 8  # Of each source. A probe reads two indexes, which may be in a store.
 _PROBED_ENTRIES = 16
+_DEEPEST_NAME = 5
 
 
 class _File(NamedTuple):
@@ -30,8 +31,20 @@ class _File(NamedTuple):
         return os.path.normpath(self.files.original(self.number)), self.files.sizes[self.number]
 
     @property
-    def name(self) -> str:
-        return os.path.basename(self.files.paths[self.number])
+    def names(self) -> list[tuple[int, bool, str, int]]:
+        """Each tail of its path, with its size and without. A greater one is a closer match."""
+        path, size = self.place
+        parts = path.split(os.sep)
+        return [
+            (depth, sized, os.sep.join(parts[-depth:]), size if sized else 0)
+            for depth in range(1, min(len(parts), _DEEPEST_NAME) + 1)
+            for sized in (False, True)
+        ]
+
+    @property
+    def content(self) -> Layout:
+        """What is read of it, however that is cut into records."""
+        return replace(self.files.layout, window=None, stride=None)
 
     def first_checksums(self, count: int) -> list[int]:
         first = sum(self.files.entries[: self.number])
@@ -40,7 +53,7 @@ class _File(NamedTuple):
 
 def overlaps(corpus: Manifest) -> Iterator[str]:
     """A remark for each such source, with the remedy."""
-    by_place, by_name, known = dict[object, _File](), dict[str, _File](), set[str]()
+    by_place, by_name, known = dict[object, _File](), dict[object, _File](), set[str]()
     for step, numbers in corpus.weights.items() if len(corpus.weights) > 1 else ():
         sources = (corpus.sources[number] for number in numbers)
         new = [(x, x.files) for x in sources if x.files and x.files.digest not in known]
@@ -50,15 +63,20 @@ def overlaps(corpus: Manifest) -> Iterator[str]:
         ]
         for own in listed:
             unmoved = ((x, by_place[x.place]) for x in own if x.place in by_place)
-            namesakes = islice(
-                ((x, by_name[x.name]) for x in own if x.name in by_name), _MOST_PROBES
-            )
-            alike = (pair for pair in unmoved if pair[0].files.layout == pair[1].files.layout)
+            namesakes = _closest_namesakes(own, by_name)
+            alike = (pair for pair in unmoved if pair[0].content == pair[1].content)
             if found := next(alike, None) or next(filter(_begin_alike, namesakes), None):
                 yield _remark(step, *found)
         for file in (each for own in listed for each in own):
-            by_place[file.place] = by_name[file.name] = file
+            by_place[file.place] = file
+            by_name.update(dict.fromkeys(file.names, file))
         known.update(files.digest for _, files in new)
+
+
+def _closest_namesakes(own: list[_File], earlier: dict[object, _File]) -> list[tuple[_File, _File]]:
+    shared = [(max(names), x) for x in own if (names := [n for n in x.names if n in earlier])]
+    shared.sort(key=lambda each: each[0][:2], reverse=True)
+    return [(file, earlier[name]) for name, file in shared[:_MOST_PROBES]]
 
 
 def _begin_alike(pair: tuple[_File, _File]) -> bool:
