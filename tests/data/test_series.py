@@ -44,3 +44,16 @@ def test_the_command_names_the_missing_files(shell):
     lines = shell.run("index", ".", "--include", "*.txt", "-o", "c4.json").out.splitlines()
     assert "5 records" in lines[0]
     assert "  c4.*-of-00008.txt has 5 of its 8 files. Absent numbers: 3 to 4, 6" in lines
+
+
+@pytest.mark.parametrize(
+    ("pattern", "outer", "remarks"),
+    [
+        ("part-{}-{}.txt", [0, 1, 2], []),
+        ("part-{}-{}.txt", [0, 1, 3], [("part-*-*.txt", [2])]),
+        ("s_{}_of_4/{}.txt", [0, 1, 2], [("s_*_of_4/*.txt", [3])]),
+    ],
+)
+def test_gaps_in_an_outer_number(pattern, outer, remarks):
+    found = gaps([pattern.format(k, n) for k in outer for n in range(2 if k == 1 else 4)], ())
+    assert [(gap.series, [n for run in gap.missing for n in run]) for gap in found] == remarks

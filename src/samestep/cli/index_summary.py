@@ -49,12 +49,12 @@ def missing(found: Found) -> Iterator[str]:
         for each in (found.paths, found.left_out)
     )
     incomplete = gaps(paths, others)
-    for series, present, runs in incomplete[:SHOWN]:
+    for series, present, runs, unit in incomplete[:SHOWN]:
         whole = present + sum(run.stop - run.start for run in runs)
         listed = [f"{run[0]} to {run[-1]}" if run[1:] else str(run[0]) for run in runs[:SHOWN]]
         more = ", ..." if runs[SHOWN:] else ""
         yield (
-            f"  {_printable(series)} has {present:,} of its {whole:,} files. "
+            f"  {_printable(series)} has {present:,} of its {whole:,} {unit}. "
             f"Absent numbers: {', '.join(listed)}{more}"
         )
     if incomplete[SHOWN:]:

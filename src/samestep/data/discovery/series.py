@@ -11,48 +11,58 @@ from typing import NamedTuple
 
 # What Spark and Hugging Face put into each file's name. It differs within one series.
 _HASH = re.compile(r"[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}|(?=\d*[a-f])[0-9a-f]{16,}")
-_NUMBER = re.compile(r"[0-9]+")
-_OF_TOTAL = re.compile(r"[0-9]+(?=[-_]of[-_]([0-9]+)[^/]*$)")
+_NUMBER = re.compile(r"([0-9]+)((?:[-_]of[-_]([0-9]+))?)")
 
 
 class Gap(NamedTuple):
     series: str  # The files' path, with `*` for the number.
     present: int
     missing: list[range]
+    unit: str  # What a number stands for.
 
 
 class _Series(NamedTuple):
-    numbers_after: int  # How many other numbers follow its own in the path.
+    rank: int  # How many other numbers follow its own, or -1 for `3-of-8` in a file's name.
     name: str
     total: int | None  # The 8 of `3-of-8`.
+    group: str  # The name, with `*` for the later numbers too.
 
 
 def gaps(paths: Collection[str], left_out: Iterable[str]) -> list[Gap]:
     """The gaps among `paths`. A file that was `left_out` is there, and so leaves none.
 
     A file counts in the series of the last number that varies, so `2024-02-31` is not missed.
+    An earlier number stands for a group of files, and is missed only if the whole group is.
     """
     members = defaultdict[_Series, dict[str, int]](dict)
     for path in (*paths, *left_out):
         for series, number in _places(path):
             members[series][path] = number
-    found, data, placed = [], set(paths), set[str]()
-    for series, files in sorted(members.items(), key=lambda item: item[0].numbers_after):
-        if (len(files) > 1 or series.total) and placed.isdisjoint(files):
+    data, placed = set(paths), set[str]()
+    counted = defaultdict[tuple[str, int | None, str], dict[str, int]](dict)
+    for series, files in sorted(members.items(), key=lambda item: item[0].rank):
+        if not placed.isdisjoint(files):
+            counted[series.group, series.total, "groups of files"].update(files)
+        elif len(files) > 1 or series.total:
             placed.update(files)
-            numbers = set(files.values())
-            if (missing := _missing(numbers, series.total)) and not data.isdisjoint(files):
-                found.append(Gap(series.name, len(numbers), missing))
+            counted[series.name, series.total, "files"] = files
+    found = []
+    for (name, total, unit), files in counted.items():
+        numbers = set(files.values())
+        if (missing := _missing(numbers, total)) and not data.isdisjoint(files):
+            found.append(Gap(name, len(numbers), missing, unit))
     return found
 
 
 def _places(path: str) -> Iterator[tuple[_Series, int]]:
     """Each series to which the file may belong, and its number there."""
     path = _HASH.sub("*", path)
-    counted = _OF_TOTAL.search(path)
-    for after, number in enumerate([counted] if counted else list(_NUMBER.finditer(path))[::-1]):
-        name = f"{path[: number.start()]}*{path[number.end() :]}"
-        yield _Series(after, name, int(counted[1]) if counted else None), int(number[0])
+    for after, number in enumerate(list(_NUMBER.finditer(path))[::-1]):
+        head, tail = f"{path[: number.start()]}*", path[number.end(1) :]
+        total = int(number[3]) if number[3] else None
+        group = head + number[2] + _NUMBER.sub("*", path[number.end() :])
+        rank = -1 if total and "/" not in tail else after
+        yield _Series(rank, head + tail, total, group), int(number[1])
 
 
 def _missing(numbers: set[int], total: int | None) -> list[range]:
