@@ -11,7 +11,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from samestep.core.errors import DataError, UsageError
-from samestep.data.discovery import endings, json_shapes, metadata, repeats, splits
+from samestep.data.discovery import endings, json_shapes, metadata, repeats, splits, tar_columns
 from samestep.data.discovery.selection import Selection, in_order
 from samestep.data.manifest import StrPath
 from samestep.data.partitions import Values, partitions_of
@@ -52,6 +52,8 @@ def discover(
     repeats.check(selection)
     if format == "jsonl":
         json_shapes.check(selection, jobs)
+    if format == "tar":
+        tar_columns.check(selection, jobs)
     if format in ("tokens", "megatron"):
         splits.check_columns(selection)
     logged = {path: values for each, _ in described for path, values in each.partitions.items()}

@@ -54,7 +54,7 @@ class Tar(Format):
         return [_unpack_plain(record) or _unpack(record) for record in stored]
 
 
-def _fields(archive: tarfile.TarFile) -> Iterator[tuple[str, str, tarfile.TarInfo]]:
+def fields(archive: tarfile.TarFile) -> Iterator[tuple[str, str, tarfile.TarInfo]]:
     """Each member that belongs to a sample. Folders and hidden files do not."""
     for member in archive:
         if not member.isdir() and (field := _field(member.name)):
@@ -69,7 +69,7 @@ def _field(name: str) -> tuple[str, str] | None:
 def _samples(path: str) -> list[_Sample]:
     samples: list[_Sample] = []
     with tarfile.open(path, "r:", encoding="utf-8") as archive:
-        for key, extension, member in _fields(archive):
+        for key, extension, member in fields(archive):
             if not member.isfile() or member.issparse():
                 raise Unsound(
                     f"its member {member.name} is a link or sparse; store the file itself"
@@ -159,7 +159,7 @@ def _unpack_plain(record: bytes) -> dict[str, Any] | None:
 def _unpack(record: bytes) -> dict[str, Any]:
     sample: dict[str, Any] = {}
     with tarfile.TarFile(fileobj=io.BytesIO(record), encoding="utf-8") as archive:
-        for key, extension, member in _fields(archive):
+        for key, extension, member in fields(archive):
             sample["__key__"] = key
             sample[extension] = record[member.offset_data : member.offset_data + member.size]
     return sample
