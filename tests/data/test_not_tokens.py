@@ -115,3 +115,59 @@ def test_unusual_tokens_of_the_right_type(corpus, indexed, tokens, dtype):
     tokens.ravel()[:16] = TOKENS[0, :16] % 256  # A start that is like no header.
     tokens.astype(dtype).tofile(corpus / "a.bin")
     assert indexed(dtype=dtype, window=8).records == tokens.size // 8
+
+
+@pytest.mark.parametrize("mask", [MASK.astype("float16"), np.zeros_like(MASK)], ids=["half", "0"])
+def test_a_mask_of_half_floats_or_with_no_one(corpus, indexed, mask):
+    TOKENS.astype("uint16").tofile(corpus / "a.bin")
+    mask.tofile(corpus / "b.bin")
+    with pytest.raises(DataError, match=r"b\.bin holds only zeros and ones"):
+        indexed(dtype="uint16", window=256)
+    if not mask.any():
+        assert indexed(dtype="uint16", window=256, header_bytes=0).records == 60
+
+
+@pytest.mark.parametrize(
+    ("real", "given", "rare"),
+    [
+        ("uint32", "uint16", -1),
+        ("int32", "uint16", -100),
+        ("int64", "int32", -1),
+        ("uint32", "uint16", 501_000),
+    ],
+)
+def test_a_separator_does_not_hide_the_width(corpus, indexed, real, given, rare):
+    np.where(np.arange(256) == 200, rare, TOKENS).astype(real).tofile(corpus / "a.bin")
+    with pytest.raises(DataError, match="as if its tokens were wider"):
+        indexed(dtype=given, window=256)
+    assert indexed(dtype=real, window=256).records == 40
+
+
+def test_the_width_is_checked_behind_a_skipped_header(put, indexed):
+    put({"a.bin": b"header!" + TOKENS.astype("uint32").tobytes()})
+    with pytest.raises(DataError, match=r"Try --dtype uint32.*numpy\.save"):
+        indexed(dtype="uint16", window=256, header_bytes=7)
+    assert indexed(dtype="uint32", window=256, header_bytes=7).records == 40
+
+
+def test_a_table_at_the_start_of_one_file_does_not_decide_its_width(put, indexed):
+    prose = np.random.default_rng(0).choice(TEXT[TEXT < 128], (20, 1 << 18))
+    prose[7, :16_000] = np.frombuffer(b"0,1,2,3,4,5,6,7\n" * 1000, np.uint8)
+    put({f"{number}.bin": text.tobytes() for number, text in enumerate(prose)})
+    assert indexed(dtype="uint8", window=1 << 18).records == 20
+
+
+@pytest.mark.parametrize("name", ["crawl/segment-0", "drug_labels", "full_length_papers"])
+def test_a_word_in_a_name_makes_no_column(put, indexed, name):
+    tokens = TOKENS.astype("uint16")
+    put({"books.bin": tokens.tobytes(), f"{name}.bin": tokens[:30].tobytes()})
+    assert indexed(dtype="uint16", window=256).records == 70
+
+
+@pytest.mark.parametrize(
+    ("name", "rows"), [("lm_labels", 40), ("class_labels", 1), ("labels", 30), ("doc_offsets", 30)]
+)
+def test_a_column_shows_in_its_size_or_its_whole_name(put, indexed, name, rows):
+    put({"books.bin": TOKENS.astype("uint32").tobytes(), f"{name}.bin": TOKENS[:rows].tobytes()})
+    with pytest.raises(UsageError, match="several kinds"):
+        indexed(dtype="uint32", window=256)

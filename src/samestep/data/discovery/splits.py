@@ -2,6 +2,7 @@
 
 import os
 import re
+from bisect import bisect_left
 from collections import defaultdict
 from functools import cache
 
@@ -17,6 +18,8 @@ WORDS = {
 }
 # What a tokenizer gives beside the tokens, in arrays of the same type and shape.
 COLUMN = re.compile(r"\b(label|target|position|segment|token type|type id|offset|length)s?\b")
+OF_DOCUMENTS = re.compile(r"\b(offset|length)s?( bin| npy)?$")
+HEADER_BYTES = 128  # NumPy's, by which the sizes of two columns may be out of proportion.
 ANY_WORD = re.compile("|".join(WORDS), re.IGNORECASE)
 WORD_BREAK = re.compile(r"[\W_]+|(?<=[a-z])(?=[A-Z])")
 SHARD = re.compile(r"(.*?)[-_.]?\d+[-_]of[-_](\d+)")
@@ -41,8 +44,41 @@ def check_columns(selection: Selection) -> None:
         for path in choice:
             words = set(COLUMN.findall(" ".join(_parse(selection.relative(path))[1])))
             parts[" ".join(f"{word}s" for word in sorted(words)) or "ids"].add(path)
-        if len(parts) > 1:
+        if len(parts) > 1 and any(
+            _may_be_a_column(selection, part, choice - part)
+            for name, part in parts.items()
+            if name != "ids"
+        ):
             selection.ask_to_choose("arrays of several kinds, by their names", parts)
+
+
+def _may_be_a_column(selection: Selection, part: set[str], others: set[str]) -> bool:
+    """Whether anything but one word suggests that these files describe the others.
+
+    A column has a number for each of their tokens, or is far smaller, with one for each row, or has
+    a name that says nothing else. `drug_labels.bin` of an unrelated size is a corpus of its own.
+    """
+    own, sizes = list(map(selection.size, part)), sorted(map(selection.size, others))
+    if 16 * sum(own) / len(own) < sum(sizes) / len(sizes):
+        return True
+    if _is_in_proportion(sum(own), [sum(sizes)]) or any(_is_in_proportion(n, sizes) for n in own):
+        return True
+    common = {"id", "ids"}.union(*(_parse(selection.relative(path))[1] for path in others))
+    for path in part:
+        names = [" ".join(_parse(name)[1]) for name in selection.relative(path).split(os.sep)]
+        rest = COLUMN.sub("", " ".join(names)).split()
+        if common.issuperset(rest) or any(map(OF_DOCUMENTS.search, names)):
+            return True
+    return False
+
+
+def _is_in_proportion(size: int, sizes: list[int]) -> bool:
+    """Whether one of the sorted `sizes` holds as many numbers, of any width."""
+    for ratio in (2.0**power for power in range(-3, 4)):
+        slack = HEADER_BYTES * max(ratio, 1)
+        if bisect_left(sizes, size * ratio - slack) < bisect_left(sizes, size * ratio + slack + 1):
+            return True
+    return False
 
 
 def _has_held_out(selection: Selection, files: set[str]) -> bool:

@@ -58,7 +58,8 @@ class Megatron(Tokens):
         layout = replace(self.layout, dtype=str(dtype))
         companion = xxhash.xxh3_128_hexdigest(tokens.tobytes())
         pieces = size // base.PIECE_BYTES + 1
-        return Survey(layout=layout, pieces=pieces, companion=companion, is_mask=is_mask(path, 0))
+        mask = is_mask(path, 0, needs_a_one=True)
+        return Survey(layout=layout, pieces=pieces, companion=companion, is_mask=mask)
 
     def check_corpus(self, files: Sequence[Surveyed]) -> None:
         paths = {file.path for file in files}

@@ -40,6 +40,8 @@ class Header(NamedTuple):
     dtype: np.dtype[Any]
     row: int | None = None
     """The tokens in a row, if the file says that it has rows."""
+    is_assumed: bool = False
+    """Whether it comes from the options, and not from the file."""
 
 
 def known_header(stream: BinaryIO, size: int) -> Header | None:

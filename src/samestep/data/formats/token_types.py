@@ -5,6 +5,7 @@ Read at another width, one of the two stops being true. journal/token-types.md h
 """
 
 import os
+import random
 from typing import Any
 
 import numpy as np
@@ -12,11 +13,13 @@ from numpy.typing import NDArray
 
 FEWEST_TOKENS, _FEWEST_BYTES = 16, 128
 _BLOCK_BYTES, _MOST_BLOCKS = 1 << 14, 1024
-_MASK_BYTES = b"\0\1", b"\0\x80\x3f", b"\0\xf0\x3f"  # Those of 0 and 1, as integers and as floats.
+# Those of 0 and 1, as integers and as floats of each width.
+_MASK_BYTES = b"\0\1", b"\0\x3c", b"\0\x80\x3f", b"\0\xf0\x3f"
+_PIECE_BYTES, _PIECES = 512, 64
 
 
-def is_mask(path: str, start: int) -> bool:
-    """Whether the file holds ones, of any width, and nothing else but zeros, from byte `start` on.
+def is_mask(path: str, start: int, *, needs_a_one: bool) -> bool:
+    """Whether the file holds only zeros and ones, of any width, from byte `start` on.
 
     Of a large file only a sample is read, which is spread over all of it.
     """
@@ -29,7 +32,15 @@ def is_mask(path: str, start: int) -> bool:
             seen.update(np.flatnonzero(np.bincount(np.frombuffer(block, np.uint8))).tolist())
             if not any(map(seen.issubset, _MASK_BYTES)):
                 return False
-    return end - start >= _FEWEST_BYTES and any(seen)
+    return end - start >= _FEWEST_BYTES and (any(seen) or not needs_a_one)
+
+
+def spread_sample(path: str, start: int) -> bytes:
+    """Pieces from all over a file. They are unevenly spaced, so as not to keep step with rows."""
+    with open(path, "rb") as stream:
+        pieces = range(start, os.fstat(stream.fileno()).st_size, _PIECE_BYTES)
+        chosen = sorted(random.Random(0).sample(pieces, min(len(pieces), _PIECES)))
+        return b"".join(os.pread(stream.fileno(), _PIECE_BYTES, offset) for offset in chosen)
 
 
 def doubt_about_type(sample: bytes, dtype: np.dtype[Any]) -> str | None:
@@ -53,13 +64,14 @@ def doubt_about_type(sample: bytes, dtype: np.dtype[Any]) -> str | None:
 def _are_upper_halves(upper: NDArray[Any], lower: NDArray[Any]) -> bool:
     """Whether pairs of tokens look like the two halves of tokens that are twice as wide.
 
-    Vocabularies end below 5 * 2**16, so the upper half of 32 bits or more is at most 4. That of 16
-    bits may be any byte, but is not spread as the lower half is.
+    Vocabularies end below 8 * 2**16, so the upper half of 32 bits or more is at most 7, or is -1 in
+    a marker such as -100. That of 16 bits may be any byte, but is not spread as the lower half is.
     """
     if len(np.unique(lower)) <= FEWEST_TOKENS:
         return bool(not upper.any() and np.count_nonzero(lower) > 4 * FEWEST_TOKENS)
     if upper.itemsize > 1:
-        return bool(0 <= upper.min() <= upper.max() <= 4)
+        signed = upper.astype(f"i{upper.itemsize}")
+        return bool(signed.min() >= -1 and 0 <= signed.max() <= 7)
     if upper[1::2].view(np.uint8).max() == 0 < np.median(lower[::4].view(np.uint8)):
         return True  # These are the top bytes of tokens of 32 bits or more.
     ours, theirs = (np.bincount(x.view(np.uint8), minlength=256) / len(x) for x in (upper, lower))
@@ -83,8 +95,9 @@ def _are_pairs(tokens: NDArray[Any]) -> bool:
 
 
 def _is_text(sample: bytes) -> bool:
-    """Whether it is UTF-8, but for a character that is cut at either end."""
-    return len(sample.decode(errors="ignore").encode()) >= max(len(sample) - 6, _FEWEST_BYTES)
+    """Whether it is UTF-8, but for a character that is cut at either end of a piece."""
+    cut = 6 * -(-len(sample) // _PIECE_BYTES)
+    return len(sample.decode(errors="ignore").encode()) >= max(len(sample) - cut, _FEWEST_BYTES)
 
 
 def _have_wrapped(tokens: NDArray[Any]) -> bool:

@@ -16,16 +16,17 @@ from samestep.data.formats import base
 from samestep.data.formats.bare_tokens import doubt_about
 from samestep.data.formats.base import Format, Scan, Survey, Surveyed, Unsound
 from samestep.data.formats.token_headers import Header, known_header, refuse_other_files
-from samestep.data.formats.token_types import doubt_about_type, is_mask
+from samestep.data.formats.token_types import doubt_about_type, is_mask, spread_sample
 from samestep.data.manifest import Layout
 from samestep.data.table import ENTRY
 from samestep.data.windows import JoinedFiles
 
 BARE_FILES_SAMPLED = 100
 READ_BYTES = 1 << 18
-TYPE_SAMPLE_BYTES, SURE_TOKENS = 1 << 15, 1024
+SURE_TOKENS = 1024
 """One file of so many tokens is enough to show that the type is wrong."""
 AS_THEY_ARE = "To take the files as they are, pass --header-bytes 0"
+WITH_A_TYPE = "If the type is right, save the tokens with numpy.save, which records it"
 
 
 class Tokens(Format):
@@ -56,9 +57,9 @@ class Tokens(Format):
             format=self.layout.format, dtype=str(header.dtype), window=window, stride=stride
         )
         pieces = size * -(-window // stride) // base.PIECE_BYTES + 1
-        mask = is_mask(path, header.start)
-        if self._may_be_bare and not header.start and not mask:
-            _check_type(path, header.dtype)
+        mask = is_mask(path, header.start, needs_a_one=self.layout.header_bytes is not None)
+        if header.is_assumed and self.layout.header_bytes != 0 and not mask:
+            _check_type(path, header)
         return Survey(layout=layout, pieces=pieces, header_bytes=header.start, is_mask=mask)
 
     @property
@@ -143,7 +144,7 @@ class Tokens(Format):
                 f"its {body:,} bytes are not a whole number of {self.dtype} tokens, so it is "
                 "truncated, or --dtype or --header-bytes is wrong"
             )
-        return Header(given or 0, self.dtype)
+        return Header(given or 0, self.dtype, is_assumed=True)
 
 
 def _refuse_masks_among_tokens(files: Sequence[Surveyed]) -> None:
@@ -156,11 +157,10 @@ def _refuse_masks_among_tokens(files: Sequence[Surveyed]) -> None:
         )
 
 
-def _check_type(path: str, dtype: np.dtype[Any]) -> None:
-    with open(path, "rb") as stream:
-        sample = stream.read(TYPE_SAMPLE_BYTES)
+def _check_type(path: str, header: Header) -> None:
+    sample, dtype = spread_sample(path, header.start), header.dtype
     if len(sample) >= SURE_TOKENS * dtype.itemsize and (doubt := doubt_about_type(sample, dtype)):
-        raise Unsound(f"{doubt}. {AS_THEY_ARE}")
+        raise Unsound(f"{doubt}. {WITH_A_TYPE if header.start else AS_THEY_ARE}")
 
 
 def _check_bare(bare: Sequence[Surveyed]) -> None:
