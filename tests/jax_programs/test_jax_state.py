@@ -11,6 +11,7 @@ import pytest
 from samestep.core.errors import UsageError
 from samestep.state.digest import survey
 from samestep.state.jax import outlines
+from samestep.state.jax.values import array_from
 from samestep.state.outside.parts import kind_of
 from samestep.state.outside.saved import Saved
 from samestep.state.state import State, decode
@@ -243,3 +244,10 @@ def test_a_returned_node_that_no_other_rank_could_make_is_refused():
 def test_a_tree_that_an_evaluation_returns_is_refused_by_its_key():
     with pytest.raises(UsageError, match="key 'scores' is a tree"):
         evaluation._leaf({"scores": {"loss": jnp.ones(1)}}, ())
+
+
+@pytest.mark.parametrize("value", [1 / 3, 5_000_000_000, 1j / 3])
+def test_an_array_of_64_bits_is_never_narrowed(value):
+    saved = np.array([value])
+    read = array_from(saved, False)
+    assert (read.dtype, read.tolist()) == (saved.dtype, [value])

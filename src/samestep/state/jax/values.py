@@ -44,8 +44,9 @@ def elements_of(array: Any, name: str) -> tuple[NDArray[Any], str | bool]:
 
 
 def array_from(elements: NDArray[Any], detail: str | bool) -> Any:
-    """A copy. It is NumPy's if the program has not imported JAX."""
-    if (jax := sys.modules.get("jax")) is None:
+    """A copy. It is NumPy's if the program has not imported JAX, or if JAX would narrow it."""
+    jax = sys.modules.get("jax")
+    if jax is None or jax.dtypes.canonicalize_dtype(elements.dtype) != elements.dtype:
         return elements.copy()
     array = jax.numpy.array(elements)
     if isinstance(detail, str):
