@@ -13,6 +13,7 @@ from samestep.worker.sharded.sharded import Link
 torch = pytest.importorskip("torch")
 
 from torch import nn, optim  # noqa: E402
+from torch.nn.utils import prune  # noqa: E402
 
 from samestep.torch.sharded.optimizer import ShardedOptimizer  # noqa: E402
 from samestep.torch.sharded.update import WHOLE, PieceUpdate  # noqa: E402
@@ -154,3 +155,13 @@ def test_weights_whose_channels_come_last_count_as_saved():
     weights.require_saved(values)
     with pytest.raises(UsageError, match="must be in `state`"):
         weights.require_saved({"gaps": model.weight.detach()[:, ::3], "bias": model.bias})
+
+
+def test_a_parameter_that_pruning_renames_is_still_followed():
+    model = nn.Linear(2, 3)
+    shards, _ = shard(model, optim.Adam(model.parameters()))
+    prune.l1_unstructured(model, "weight", 0.5)
+    model.weight_orig.data = model.weight_orig.data.clone()
+    shards.end_pass()
+    assert list(shards._weights) == ["weight", "bias"]
+    assert shards._weights["weight"].ctypes.data == model.weight_orig.data_ptr()

@@ -106,6 +106,7 @@ class ShardedOptimizer:
 
     def end_body(self, step: Step, outcome: PendingUpdate) -> None:
         """Finds the norm, and leaves the update for the holders."""
+        self._bind()
         means, in_model = outcome.means, outcome.inventory.model_parameters
         others = [each for each in in_model if each in outcome.used and each not in self.names]
         norms = map(norm_of, means.in_turn(others))
@@ -127,19 +128,22 @@ class ShardedOptimizer:
         return self._norm
 
     def end_pass(self) -> None:
-        """Follows each parameter to where the pass has left it."""
+        self._bind()
+
+    def _bind(self) -> None:
+        """Follows each parameter to where the program has left it. It keeps its first name."""
         names = parameters.sharded_parameters(self._model, self._optimizer)
         if self._optimizer.state is not self._state:
             raise absent.refusal()
         changed = [x for x, old in zip(self.names, self._forms, strict=True) if _form(x) != old]
-        changed += [x for x in self.names | names if names.get(x) != self.names.get(x)]
+        changed += [x for x in self.names | names if (x in names) != (x in self.names)]
         if changed:
             raise UsageError(
                 f"the loop added, removed or reshaped {(self.names | names)[changed[0]]!r}, but "
                 "with shard=True the optimizer's parameters are fixed. To train one only in some "
                 "steps, give it to the optimizer at the start, and set its requires_grad"
             )
-        self._weights |= {name: parameters.weights_of(x, name) for x, name in names.items()}
+        self._weights |= {name: parameters.weights_of(x, name) for x, name in self.names.items()}
 
     def _contribute(self, part: Part, parameter: Tensor, gradient: Tensor, weight: float) -> None:
         flat = parameters.in_memory_order(gradient, parameter)
