@@ -15,7 +15,7 @@ from samestep.torch.means import Means
 from samestep.torch.unshared import UnsharedLeaves
 
 
-@dataclass(frozen=True, kw_only=True)
+@dataclass(kw_only=True)
 class PendingUpdate:
     loss: Tensor
     inventory: Inventory
@@ -25,6 +25,7 @@ class PendingUpdate:
     buffers: Buffers
     new_buffers: Changes
     unshared: UnsharedLeaves
+    _has_set_buffers: bool = False
 
     @cached_property
     def trained(self) -> Names:
@@ -33,6 +34,9 @@ class PendingUpdate:
 
     def set_buffers(self) -> None:
         """Leaves the modules as the forward pass would have, also on a rank that made none."""
+        if self._has_set_buffers:  # After the update, this would undo a weight that a buffer views.
+            return
+        self._has_set_buffers = True
         self.buffers.load(self.new_buffers)
         for module in self.inventory.modules:
             if module._forward_pre_hooks:

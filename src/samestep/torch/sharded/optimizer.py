@@ -25,7 +25,7 @@ from samestep.torch.sharded.courier import LEAST_BYTES, Courier
 from samestep.torch.sharded.update import PieceUpdate
 from samestep.torch.shared import aliases
 from samestep.torch.shared.clipping import norm_of
-from samestep.worker.sharded.sharded import Sharded
+from samestep.worker.sharded.sharded import Link, Sharded
 from samestep.worker.step import Part, Step
 
 _SPARE_HEAP_BYTES = 192 << 20  # For the gradients of a few layers. See journal/fresh-pages.md.
@@ -115,6 +115,7 @@ class ShardedOptimizer:
         self._factor = 1.0 if limit is None else min(limit / (self._norm + 1e-6), 1.0)
         update = PieceUpdate(self._optimizer, self.names)
         self.sharded.update(step, partial(update.apply, weight=means.weight, factor=self._factor))
+        Link.of(self.sharded).before_write(step, outcome.set_buffers)
 
     def begin_pass(self, outcome: PendingUpdate) -> float:
         """Updates the parameters that are not sharded, and returns the model's gradient's norm."""

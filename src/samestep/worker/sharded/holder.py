@@ -58,6 +58,7 @@ class StepUpdate(NamedTuple):
 class Holder:
     def __init__(self, session: Session, weights: Weights, first: First, seed: int) -> None:
         self.update: StepUpdate | None = None
+        self.before_write: Callable[[], None] | None = None  # Called once, after the commit.
         self._session, self._weights, self._first, self._seed = session, weights, first, seed
         self._sum: Bytes | None = None
 
@@ -76,6 +77,9 @@ class Holder:
             case Update():
                 self._update(self.update, order, data)
             case NewWeights(piece):
+                before, self.before_write = self.before_write, None
+                if before:
+                    before()
                 self._weights.write(piece, data)
 
     def size_of(self, index: int) -> int:

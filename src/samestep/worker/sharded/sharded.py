@@ -128,9 +128,14 @@ class Link:
         found = self._gradients.get(run) or Gradients(run, self.weights, pool, self._usual)
         return self._gradients.setdefault(run, found)
 
+    def before_write(self, step: Step, function: Callable[[], None]) -> None:
+        """Calls `function` between the step's commit and its first new weights, if it has any."""
+        if not isinstance(run_of(step), StandIn):
+            self.holder.before_write = function
+
     def forget(self, run: StandIn) -> None:
         self._gradients.pop(run, None)
 
     def end_run(self) -> None:
         self._usual = next((x.used for x in self._gradients.values() if x.used), self._usual)
-        self._gradients, self.holder.update = {}, None
+        self._gradients, self.holder.update, self.holder.before_write = {}, None, None
