@@ -4,7 +4,7 @@ The lists depend on the model and the state alone. So every rank makes the same 
 new or holds no slot.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 import torch
@@ -83,6 +83,17 @@ class Inventory:
     def clear_gradients(self) -> None:
         for tensor in self.names:
             tensor.grad = None
+
+
+def follow(optimizer: Optimizer, state: dict[Any, Any]) -> Callable[[], Optimizer]:
+    """Returns a function for the optimizer that then has this one's place in `state`."""
+
+    def places() -> dict[str, Optimizer]:
+        found = _torch_objects(state.items(), "", set())
+        return {name: each for each, name in found if isinstance(each, Optimizer)}
+
+    place = next((name for name, each in places().items() if each is optimizer), None)
+    return lambda: optimizer if place is None else places().get(place, optimizer)
 
 
 def _torch_objects(

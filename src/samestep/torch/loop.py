@@ -11,7 +11,7 @@ from torch.optim import Optimizer
 from samestep.core.errors import UsageError
 from samestep.torch.body import Body, LossFunction
 from samestep.torch.checks import LostGradientCheck, NanCheck
-from samestep.torch.inventory import Inventory
+from samestep.torch.inventory import Inventory, follow
 from samestep.torch.outcome import PendingUpdate
 from samestep.torch.placeholders import AppliedGradients
 from samestep.torch.sharded.optimizer import ShardedOptimizer
@@ -72,14 +72,16 @@ def train(
     limit()
     if any(scaler.is_enabled() for scaler in Inventory(model, body.state).scalers):
         raise UsageError("a GradScaler must make the update itself, so use `backward`, not `train`")
-    sharing, applied = Sharing(session()), AppliedGradients(optimizer)
-    is_first = True
+    current = follow(optimizer, body.state)
+    sharing, applied = Sharing(session()), AppliedGradients(current)
+    last: Optimizer | None = None
 
     def update(step: Step, outcome: PendingUpdate) -> AbstractContextManager[None]:
-        nonlocal is_first
-        norm = Update(sharing, outcome, optimizer, limit()).run(step.number, is_first=is_first)
+        nonlocal last
+        now = current()
+        norm = Update(sharing, outcome, now, limit()).run(step.number, is_first=now is not last)
         step.metrics[GRAD_NORM] = norm
-        is_first = False
+        last = now
         return applied.hidden(outcome.trained, outcome.inventory.model_parameters)
 
     @contextmanager
@@ -88,6 +90,11 @@ def train(
         step.metrics[GRAD_NORM] = body.shards.begin_pass(outcome)
         with applied.hidden(outcome.trained, outcome.inventory.model_parameters):
             yield
+        if current() is not optimizer:
+            raise UsageError(
+                "the loop replaced the optimizer, but with shard=True its state lies with the "
+                "holders. Change the settings in its param_groups instead"
+            )
         body.shards.end_pass()
 
     def sharded_steps() -> _Steps:

@@ -77,14 +77,14 @@ class _Hidden(NamedTuple):
 class AppliedGradients:
     """The placeholders for the gradients that `train` has applied before the loop's pass."""
 
-    def __init__(self, optimizer: Optimizer) -> None:
+    def __init__(self, optimizer: Callable[[], Optimizer]) -> None:
         self._optimizer = optimizer
         self._last: dict[Tensor, _Hidden] = {}  # Kept, since making them takes 20 us each.
         self._has_own_backward = False
 
     @contextmanager
     def hidden(self, trained: dict[Tensor, str], in_model: list[Tensor]) -> Iterator[None]:
-        own = set(parameters_of(self._optimizer))
+        own = set(parameters_of(self._optimizer()))
         names = {each: name for each, name in trained.items() if each in own and each.requires_grad}
         for each, old in list(self._last.items()):
             if each not in names or old.form != _form(each):
@@ -115,7 +115,7 @@ class AppliedGradients:
         }
         if not any(is_cleared.values()):
             return
-        own = set(parameters_of(self._optimizer))
+        own = set(parameters_of(self._optimizer()))
         live = {x for x in own & names.keys() if x.requires_grad and self._last[x].form == _form(x)}
         cleared = {each for each in live if is_cleared[each]}
         if cleared and cleared not in (live, live & in_model):
