@@ -213,6 +213,23 @@ class PrunesTwice(Program):
             prune.l1_unstructured(self.model[0], "weight", 0.3)
 
 
+class ViewsAWeightInABuffer(Program):
+    def build(self):
+        self.model.register_buffer("view", self.model[0].weight.detach())
+
+
+class RebindsInTheLoss(Program):
+    def loss(self, x):
+        self.model[2].weight.data = self.model[2].weight.data.clone()
+        return super().loss(x)
+
+
+class ReplacesItsOptimizer(Program):
+    def after_update(self, number):
+        if number in (2, 6):
+            self.state["optimizer"] = self.optimizer = optim.AdamW(self.model.parameters(), 1e-4)
+
+
 class ReadsAWeightByItsAddress(Program):
     def build(self):
         self.address = self.model[2].weight.data_ptr()
@@ -253,8 +270,9 @@ def with_samestep(program, loop):
         return program.loss(program.x[part.ids])
 
     with samestep.join(DATA, state=program.state, **SETTINGS) as job:
-        if loop == "train":
-            for step, _ in samestep.torch.train(job, program.model, program.optimizer, loss):
+        if loop in ("train", "shard"):
+            arguments = job, program.model, program.optimizer, loss
+            for step, _ in samestep.torch.train(*arguments, shard=loop == "shard"):
                 program.after_update(step.number)
         else:
             for step, _ in samestep.torch.backward(job, program.model, loss):

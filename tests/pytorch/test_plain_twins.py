@@ -31,6 +31,7 @@ has_grad_dtype = pytest.mark.skipif(not hasattr(torch.Tensor, "grad_dtype"), rea
         "SmallModelForBlas",
         pytest.param("WiderGradients", marks=has_grad_dtype),
         "PrunesTwice",
+        "ReplacesItsOptimizer",
         "ReadsAWeightByItsAddress",
         "Scripted",
     ],
@@ -45,6 +46,14 @@ def test_a_program_ends_as_in_plain_pytorch(shell, name):
     assert results(run("backward")) == {wanted}
     run("train", "--until", 5, code=75)
     assert results(run("train")) == {wanted}
+
+
+@pytest.mark.parametrize("name", ["PrunesTwice", "ViewsAWeightInABuffer", "RebindsInTheLoss"])
+def test_a_resumed_sharded_program_ends_as_in_plain_pytorch(shell, name):
+    [wanted] = results(shell.run(JOB, "plain", name, program=[sys.executable]))
+    run = "run", "--dir", "run", "--workers", 2
+    shell.run(*run, "--until", 5, JOB, "shard", name, code=75)
+    assert results(shell.run(*run, JOB, "shard", name)) == {wanted}
 
 
 def results(command):
