@@ -29,7 +29,7 @@ from samestep.protocol.unsaved import write_limit_s
 from samestep.state.checkpoint_file import cut, is_saved_as
 from samestep.storage.checkpoint_writer import ShareWriter
 from samestep.storage.checkpoints import FOLDER, Checkpoints
-from samestep.storage.claims import FolderClaim, claim_shared
+from samestep.storage.claims import FolderClaim, claim_shared, require_unclaimed
 from samestep.storage.own_jobs import note_as_own
 from samestep.storage.programs import Programs, edition_of
 from samestep.system.atomic import write_durably
@@ -310,6 +310,7 @@ class BackgroundDisk:
             return
         with suppress(DataError, OSError):
             if Checkpoints([self._own]).paths() and FolderClaim(self._shared).owner() == self.job:
+                require_unclaimed(self._shared, self.job)
                 self._shares = True
                 self._share_own()
 

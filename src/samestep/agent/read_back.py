@@ -11,7 +11,7 @@ from samestep.core.entries import Run
 from samestep.core.errors import DataError, Exit, UsageError
 from samestep.core.messages.agents import ExitOrder
 from samestep.core.os_text import as_given, storable
-from samestep.storage.tokens import file_name, has_token
+from samestep.storage.tokens import anchor_by_token, file_name
 from samestep.system import patience
 from samestep.system.event_loop import on_a_thread
 from samestep.system.paths import Location, locate
@@ -62,7 +62,7 @@ def _look(run: Run, given: Location | None) -> Location | None:
     failure = None
     for name in dict.fromkeys([as_given(run.shared), *([str(given)] if given else [])]):
         try:
-            if has_token(folder := locate(name), run):
+            if anchor_by_token(folder := locate(name), run):
                 return folder
         except (DataError, UsageError) as error:
             failure = error

@@ -45,7 +45,7 @@ COMMANDS = {
 # For these commands, everything after the script's name is the script's own argument.
 _TAKE_A_SCRIPT = {"check", "run", "launch", "agent", "replay"}
 # A job's shared folder and its manifests may lie in an object store. Other paths may not.
-_TAKE_A_URL = {"checkpoint_dir", "parent"}
+_TAKE_A_URL = {"checkpoint_dir", "former", "parent"}
 _ONLY_READ = {"status", "steps", "verify", "show", "replay", "diff", "timeline"}
 
 

@@ -31,6 +31,7 @@ from samestep.storage.claims import FolderClaim, claim_shared, require_unclaimed
 from samestep.storage.programs import Programs
 from samestep.storage.tenancy import RENEW_S, Tenancy
 from samestep.storage.traffic import Unreadable
+from samestep.system.anchors import cast_off
 from samestep.system.event_loop import on_a_thread
 from samestep.system.paths import Location, is_url, locate
 from samestep.system.patience import PATIENCE_S
@@ -381,6 +382,8 @@ class SharedHistory:
         async def write() -> bool:
             try:
                 folder = (await self._find()).checkpoint_dir
+                if not self._shared.wanted:
+                    cast_off(folder)
                 await on_a_thread(partial(require_unclaimed, folder, job))
                 await on_a_thread(partial(tokens.write_token, folder, replace(run, token=token)))
             except DataError as error:
@@ -437,7 +440,7 @@ class SharedHistory:
             await asyncio.wait_for(removing, _BRIEF_S)
 
     def _require_token(self, folder: Location) -> None:
-        if (run := self.run) and not tokens.has_token(folder, run):
+        if (run := self.run) and not tokens.anchor_by_token(folder, run):
             raise DataError(
                 f"{folder} lacks the file {tokens.file_name(run)}, so it is not the folder that "
                 "this run began with. It may not be mounted on the leader's host"

@@ -25,12 +25,13 @@ from samestep.launcher import other_job
 from samestep.launcher.cluster import OneMachine
 from samestep.launcher.commands import Commands
 from samestep.launcher.progress import Progress
-from samestep.launcher.renumber import mark_host
+from samestep.launcher.renumber import history_of, mark_host
 from samestep.launcher.run_folder import RunFolder
 from samestep.launcher.seating import in_order
 from samestep.launcher.supervisor import RunResult, Service
 from samestep.protocol.succession import host_in
 from samestep.storage import pool_sets
+from samestep.storage.archive import Archive
 from samestep.storage.claims import FolderClaim
 from samestep.storage.ledger import retire
 from samestep.storage.pool_sets import Latest, Sign
@@ -53,7 +54,8 @@ _SET_IS_GONE = RunResult(Exit.UNAVAILABLE, "the pool's coordinators are gone")
 class Watch:
     """Counts only the time in which the folder could be read and written.
 
-    So an outage deposes nobody.
+    So an outage deposes nobody. A set's claim is never removed, so a folder that lacks one which it
+    has had is away too.
     """
 
     def __init__(self, shared: Location, timeout_s: float) -> None:
@@ -71,7 +73,7 @@ class Watch:
     def look(self, *, is_led: bool = False) -> None:
         """It may block. Raises `DataError`."""
         still_s, self._still_s = self._still_s, 0.0
-        before, self.seen = self.seen, pool_sets.latest(self.shared)
+        before, self.seen = self.seen, pool_sets.latest_since(self.shared, self.seen.claimed)
         if self.seen == before and before.claimed and not is_led:
             pool_sets.require_writable(self.shared)
             self._still_s = still_s + min(time.monotonic() - self._looked_at, 2 * self.every_s)
@@ -106,6 +108,8 @@ def _find_set(
     """The set to join, which it may have just formed, or how the job has ended, or None to wait."""
     watch.look()
     home, shared, sign = RunFolder(commands.folder), watch.shared, watch.seen.sign
+    if not watch.seen.claimed and (history := history_of(home)) and history.cursor:
+        _require_history(home, shared)
     halt, is_resumed = pool_sets.last_halt(shared)
     if halt and not is_resumed:
         if why := other_job.by_history(shared, commands.launch):
@@ -138,6 +142,15 @@ def _find_set(
             return None
         _enter(home, sign)
     return sign
+
+
+def _require_history(home: RunFolder, shared: Location) -> None:
+    """A machine that starts while the folder is away must not begin the job again."""
+    if not Archive(shared).segments():
+        raise DataError(
+            f"{shared} has nothing of the job whose ledger is in {home.path}. Mount it. To begin "
+            "a new job there, give a new --dir"
+        )
 
 
 def _enter(home: RunFolder, sign: Sign) -> None:
@@ -225,7 +238,8 @@ class _Machine(OneMachine):
                 await on_a_thread(partial(watch.look, is_led=is_led))
                 seen = watch.seen.sign
                 is_silent = watch.is_vacant and not (seen and seen.is_closed and self._has_started)
-                if watch.seen.claimed != self._sign.number or is_silent:
+                is_another = seen is not None and seen.name != self._sign.name
+                if watch.seen.claimed > self._sign.number or is_another or is_silent:
                     log.warning("set %d of the coordinators is gone", self._sign.number)
                     self.missed_end = True
                     return self.finish(_SET_IS_GONE)

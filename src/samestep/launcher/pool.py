@@ -54,7 +54,7 @@ def join_pool(
     # A machine that finds the coordinators through its shared folder has the job's, by any path.
     launch = Launch.of(job_name, options.command, str(shared) if addresses else None, is_pool=True)
     commands = Commands(
-        options=options,
+        options=replace(options, checkpoint_dir=shared),
         folder=home.path,
         secret_file=secret_file,
         addresses=addresses,

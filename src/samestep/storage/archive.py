@@ -27,6 +27,8 @@ FOLDER = "history"
 FORMAT_VERSION = 1
 _NAME = re.compile(r"(?:set(\d+)\.)?entries-(\d+)-(\d+)-([0-9a-f]{16})\.v(\d+)")
 _MARK = re.compile(r"set(\d+)\.(claimed|formed)")
+# Releases before pools see no set's files, but they refuse a history with this one in it.
+_FENCE = f"entries-0-0-{0:016x}.v{FORMAT_VERSION + 1}"
 
 
 class Superseded(UsageError):
@@ -86,6 +88,11 @@ class Archive:
     def mark(self, number: int, kind: str) -> Location:
         return self.path / f"set{number}.{kind}"
 
+    def keep_earlier_releases_out(self) -> None:
+        """They would go on from the history as it was before the pool, and prune all since."""
+        with trying_to(f"write to {self.path}"):
+            write_durably(self.path / _FENCE, b"a pool has this history\n")
+
     def remove_sets_before(self, number: int) -> None:
         """Their marks stay, so that no number is claimed twice."""
         with trying_to(f"write to {self.path}"):
@@ -127,7 +134,7 @@ class Archive:
 
     def _names(self) -> list[str]:
         with trying_to(f"read {self.path}"), suppress(FileNotFoundError, NotADirectoryError):
-            return [file.name for file in self.path.iterdir()]
+            return [file.name for file in self.path.iterdir() if file.name != _FENCE]
         return []
 
     def _joined(self) -> Iterator[bytes]:

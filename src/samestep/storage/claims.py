@@ -5,6 +5,7 @@ import os
 import time
 
 from samestep.core.errors import UsageError, trying_to
+from samestep.system.anchors import anchor, making
 from samestep.system.atomic import sync_name, write_durably
 from samestep.system.paths import Location
 from samestep.system.stores import Url
@@ -48,7 +49,9 @@ def claim_shared(folder: Location, job: int) -> None:
 def require_unclaimed(folder: Location, job: int) -> None:
     """The same, but a free folder stays free."""
     with trying_to(f"read {folder}"):
-        _require_owner(folder, FolderClaim(folder).owner() or job, job)
+        if owner := (claim := FolderClaim(folder)).owner():
+            _require_owner(folder, owner, job)
+            anchor(folder, claim.path)  # Between two runs it has no token.
 
 
 def _require_owner(folder: Location, owner: int, job: int) -> None:
@@ -65,8 +68,8 @@ def create_new(path: Location, content: bytes) -> bool:
         if isinstance(path, Url):
             path.write(content, exclusive=True)
             return True
-        path.parent.mkdir(parents=True, exist_ok=True)
-        file = path.open("xb", buffering=0)
+        with making(path):
+            file = path.open("xb", buffering=0)
     except FileExistsError:
         return False
     except OSError as error:

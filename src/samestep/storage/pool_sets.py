@@ -27,7 +27,8 @@ from samestep.core.errors import DataError, trying_to
 from samestep.core.seats import Seats
 from samestep.storage.archive import Archive, Superseded
 from samestep.storage.claims import create_new
-from samestep.storage.tenancy import evict
+from samestep.storage.tenancy import evict, free_if_unused
+from samestep.system.anchors import anchor
 from samestep.system.atomic import write_durably
 from samestep.system.paths import Location
 
@@ -62,12 +63,25 @@ def latest(folder: Location) -> Latest:
     return Latest(claimed, False, None)
 
 
+def latest_since(folder: Location, claimed: int) -> Latest:
+    """Like `latest`, for a machine that has seen the claim of that set, or 0, and may write."""
+    found = latest(folder)
+    if found.claimed < claimed:
+        raise DataError(f"{folder} lacks set {claimed} of the pool, so it may not be mounted")
+    if found.claimed:
+        with trying_to(f"read {folder}"):
+            anchor(folder, Archive(folder).mark(found.claimed, "claimed"))
+    return found
+
+
 def form(folder: Location, sign: Sign) -> bool:
     """Returns False if another machine was first, or has claimed a later set meanwhile."""
     old, own = Archive(folder), Archive(folder, sign.number)
     with trying_to(f"write to {folder}"), suppress(Superseded):
         if not create_new(own.mark(sign.number, "claimed"), sign.name.encode()):
             return False
+        anchor(folder, own.mark(sign.number, "claimed"))
+        own.keep_earlier_releases_out()
         show(folder, sign)
         source, payloads = -1, []
         while source != (source := old.sets().formed):  # A set that was slow to form has done so.
@@ -76,6 +90,8 @@ def form(folder: Location, sign: Sign) -> bool:
         show(folder, sign)
         if payloads:
             own.create(payloads)
+        elif sign.number > 1:
+            free_if_unused(folder)
         write_durably(own.mark(sign.number, "formed"), msgspec.json.encode(sign))
         own.segments()
         if sign.number > 1:

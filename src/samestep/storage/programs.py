@@ -15,6 +15,7 @@ import msgspec
 from samestep.core.entries import SourceFile, Start, digest_of
 from samestep.core.errors import trying_to
 from samestep.storage.sources import digest_of_source
+from samestep.system.anchors import making
 from samestep.system.atomic import write_durably
 from samestep.system.paths import Location
 
@@ -89,7 +90,8 @@ class Programs:
         if content not in self._copies(name, slice(1)):
             with trying_to(f"write {folder / name}"):
                 if isinstance(folder, Path):  # The originals may be for their owner's eyes only.
-                    folder.mkdir(0o700, parents=True, exist_ok=True)
+                    with making(folder):
+                        folder.mkdir(0o700, exist_ok=True)
                 write_durably(folder / name, content)
 
 

@@ -22,6 +22,7 @@ from samestep.storage.archive import Archive
 from samestep.storage.checkpoints import FOLDER, Checkpoints
 from samestep.storage.claims import FolderClaim, create_new
 from samestep.storage.run_files import RunFiles
+from samestep.system.anchors import making
 from samestep.system.atomic import write_durably
 from samestep.system.paths import Location
 from samestep.system.trusted_files import keep_readers_out, open_no_link, require_own
@@ -73,6 +74,15 @@ def evict(folder: Location) -> None:
     """Ends the hold of coordinators that can no longer add to the history, even if they live."""
     for name in _LOCK, _LEASE:
         (folder / name).unlink(missing_ok=True)
+
+
+def free_if_unused(folder: Location) -> None:
+    """Removes the claim of a job that ended before it stored anything to continue from."""
+    with suppress(DataError):
+        if Archive(folder).segments():
+            return
+        if not any(step for step, _ in Checkpoints([folder]).paths()):
+            FolderClaim(folder).path.unlink(missing_ok=True)
 
 
 def _spelled(name: bytes) -> str:
@@ -139,7 +149,7 @@ class Tenancy:
             with suppress(OSError):
                 if self._is_ours(self._lease()):
                     if self._was_free:
-                        self._free_if_unused()
+                        free_if_unused(self._folder)
                     (self._folder / _LEASE).unlink()
 
         if self._renewed_at is not None:
@@ -160,8 +170,8 @@ class Tenancy:
         if self._renewed_at is None:
             require_own_shared(self._folder)
         self._refuse_other_run(self._folder)
-        self._folder.mkdir(parents=True, exist_ok=True)
-        lock = open_no_link(self._folder / _LOCK, os.O_RDWR | os.O_CREAT, 0o622)
+        with making(self._folder / _LOCK):
+            lock = open_no_link(self._folder / _LOCK, os.O_RDWR | os.O_CREAT, 0o622)
         keep_readers_out(lock)
         give_up = time.monotonic() + patience_s
         try:
@@ -213,7 +223,7 @@ class Tenancy:
             os.pwrite(lock, self._ours, 0)
             os.ftruncate(lock, len(self._ours))
             os.fsync(lock)
-            self._free_if_unused()
+            free_if_unused(self._folder)
         # Unlike `flock`, `lockf` turns an exclusive lock into a shared one without letting go.
         fcntl.lockf(lock, fcntl.LOCK_SH)
         return os.pread(lock, 4096, 0)
@@ -230,7 +240,7 @@ class Tenancy:
                 write_durably(path, self._new_lease())
                 time.sleep(RENEW_S)  # Another newcomer may have written too. The last one wins.
         if has_lapsed:
-            self._free_if_unused()
+            free_if_unused(self._folder)
         if is_new:
             self._was_free = not FolderClaim(self._folder).owner()
         else:
@@ -259,14 +269,6 @@ class Tenancy:
 
     def _is_ours(self, lease: bytes | None) -> bool:
         return lease is not None and lease.partition(b"\n")[0] in self._names
-
-    def _free_if_unused(self) -> None:
-        """Removes the claim of a job that ended before it stored anything to continue from."""
-        with suppress(DataError):
-            if Archive(self._folder).segments():
-                return
-            if not any(step for step, _ in Checkpoints([self._folder]).paths()):
-                FolderClaim(self._folder).path.unlink(missing_ok=True)
 
     def _in_use(self, theirs: bytes, advice: str = "") -> UsageError:
         return UsageError(

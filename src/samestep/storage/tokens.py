@@ -10,6 +10,7 @@ from contextlib import suppress
 
 from samestep.core.entries import Run
 from samestep.core.errors import trying_to
+from samestep.system.anchors import anchor
 from samestep.system.atomic import write_durably
 from samestep.system.paths import Location
 
@@ -29,6 +30,15 @@ def has_token(folder: Location, run: Run) -> bool:
     with trying_to(f"read {folder}"), suppress(FileNotFoundError, NotADirectoryError):
         return (folder / file_name(run)).read_bytes() == _content(run)
     return False
+
+
+def anchor_by_token(folder: Location, run: Run) -> bool:
+    """Like `has_token`. If so, this process writes to no other folder at that path."""
+    if not has_token(folder, run):
+        return False
+    with trying_to(f"read {folder}"):
+        anchor(folder, folder / file_name(run))
+    return True
 
 
 def latest_run(folder: Location) -> int:

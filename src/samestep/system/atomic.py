@@ -10,6 +10,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from uuid import uuid4
 
+from samestep.system.anchors import making
 from samestep.system.stores import Url
 
 _SYNCED_BYTES = 8 << 20
@@ -39,8 +40,7 @@ def write_durably(path: Path | Url, *parts: bytes | memoryview, with_name: bool 
     if isinstance(path, Url):
         path.write(b"".join(parts))
         return
-    path.parent.mkdir(parents=True, exist_ok=True)
-    with replacing(path) as draft, draft.open("wb") as file:
+    with making(path), replacing(path) as draft, draft.open("wb") as file:
         synced = 0
         for part in parts:
             for start in range(0, len(part), _SYNCED_BYTES):
