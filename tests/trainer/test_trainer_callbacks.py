@@ -174,4 +174,4 @@ def test_a_changed_data_set_and_a_replaced_model_are_the_ones_that_are_used(shel
         "`(.*?)`", "".join(re.findall("the program carries (.*) from", command.err))
     )
     # The stock `prediction_step` fills that config in.
-    assert [each for each in carried if "generation_config" not in each] == ["growing.length"]
+    assert carried == ["Trainer.model.generation_config", "growing.length"]

@@ -9,7 +9,7 @@ import json
 from collections import UserDict
 from collections.abc import Iterator
 from enum import Enum
-from types import FunctionType, MethodType, ModuleType
+from types import FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any
 
 from torch import nn
@@ -28,6 +28,9 @@ _OF_SAVING |= {"base_model_name_or_path", "auto_mapping"}
 _NOT_MIRRORED = {*_OF_SAVING, "_fingerprint", "distributed_state"}
 _NO_DATA = type, ModuleType, FunctionType, MethodType, Enum, UserDict, PreTrainedTokenizerBase
 _LIBRARIES = "transformers.", "peft.", "trl.", "torch.utils.data.", "datasets.arrow_dataset"
+_CALLBACKS, _HISTORY = "callback_handler.callbacks", "state.log_history"
+MIRRORS = "(mirrors)"
+"""The trainer's class holds them so. The job leaves such a key out of the names that it prints."""
 
 
 class Belongings:
@@ -41,17 +44,19 @@ class Belongings:
         self._owners = dict(_of_libraries(roots, trainer))
         self._first_callbacks = list(trainer.callback_handler.callbacks)
         self._is_new = True
-        self.mirrors: dict[str, Any] = {name: {} for name, _, _ in self._tables()}
-        self.mirrors |= {"callbacks": [], "log_history": self._history.carried}
+        self.mirrors = SimpleNamespace(**{name: {} for name, _, _ in self._tables()})
+        self._mirrors = vars(self.mirrors)
+        self._mirrors[_CALLBACKS] = []
         self.note()
 
     def note(self) -> None:
         """Call after each pass."""
         for name, table, left_out in self._tables():
-            _copy(table, self.mirrors[name], left_out)
+            _copy(table, self._mirrors[name], left_out)
         places = {id(each): at for at, each in enumerate(self._first_callbacks)}
         callbacks = self._trainer.callback_handler.callbacks
-        self.mirrors["callbacks"][:] = [places.get(id(each), each) for each in callbacks]
+        self._mirrors[_CALLBACKS][:] = [places.get(id(each), each) for each in callbacks]
+        self._mirrors[_HISTORY] = self._history.carried
 
     def put_back(self) -> None:
         """Call once the loop has begun, before the program's code. Only the first call acts."""
@@ -59,11 +64,11 @@ class Belongings:
             return
         self._is_new = False
         for name, table, left_out in self._tables():
-            _copy(self.mirrors[name], table, left_out)
+            _copy(self._mirrors[name], table, left_out)
         self._trainer.callback_handler.callbacks[:] = [
-            self._first_callbacks[x] if type(x) is int else x for x in self.mirrors["callbacks"]
+            self._first_callbacks[x] if type(x) is int else x for x in self._mirrors[_CALLBACKS]
         ]
-        self._history.carried = lines = self.mirrors["log_history"]
+        self._history.carried = lines = self._mirrors[_HISTORY]
         if lines:
             self._trainer.state.log_history = list(map(json.loads, lines))
 

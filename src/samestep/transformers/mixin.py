@@ -13,6 +13,7 @@ from samestep.core.errors import UsageError
 from samestep.core.order.steps import whole_number
 from samestep.transformers import evaluation, hooks
 from samestep.transformers.arguments import check_arguments
+from samestep.transformers.belongings import MIRRORS
 from samestep.transformers.callbacks import callbacks_of, searched
 from samestep.transformers.tallies import Tally
 from samestep.transformers.training import Training
@@ -117,6 +118,7 @@ class TrainerMixin(_Base):  # type: ignore[misc]
             deactivate_neftune(self.model, self.neftune_hook_handle, self.accelerator)
         self.is_in_train = False
         del type(self).in_training
+        delattr(type(self), MIRRORS)
         return output
 
     def log(self, logs: dict[str, Any], start_time: float | None = None) -> None:

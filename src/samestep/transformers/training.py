@@ -22,7 +22,7 @@ from samestep.state.outside.kinds import has_state_dict
 from samestep.torch import backward, train
 from samestep.torch.sums import GRAD_NORM
 from samestep.transformers import hooks, ranks
-from samestep.transformers.belongings import Belongings
+from samestep.transformers.belongings import MIRRORS, Belongings
 from samestep.transformers.callbacks import EarlyCopies
 from samestep.transformers.exports import Exports
 from samestep.transformers.forked import Forked
@@ -100,7 +100,7 @@ class Training:
             ranks.follow(trainer, job.rank)
             self._exports = Exports(trainer, self.progress, job)
             self._belongings = Belongings(trainer, self._loader, self.progress)
-            type(trainer).in_training["of"] = self._belongings.mirrors
+            setattr(type(trainer), MIRRORS, self._belongings.mirrors)
             try:
                 self._run_passes(job)
             finally:
