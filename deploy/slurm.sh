@@ -23,7 +23,23 @@ job=$(realpath -m "$1")
 shift
 
 mkdir -p "$job"
-[[ -e $job/secret ]] || (umask 077 && head -c 32 /dev/urandom | base64 >"$job/secret")
+# Others may know a secret that is found in the folder. So it is $SAMESTEP_SECRET, or else is made
+# from a key in your home. It is the same each time, since it seals the job's checkpoints.
+(
+    umask 077
+    if [[ -z ${SAMESTEP_SECRET:-} ]]; then
+        key=${XDG_STATE_HOME:-$HOME/.local/state}/samestep/slurm-key
+        if [[ ! -e $key ]]; then
+            mkdir -p "${key%/*}"
+            head -c 32 /dev/urandom >"$key.$SLURM_JOB_ID"
+            mv -n "$key.$SLURM_JOB_ID" "$key" || true
+        fi
+        SAMESTEP_SECRET=$(cat - "$key" <<<"$job" | sha256sum | cut -c -64)
+    fi
+    draft=$(mktemp "$job/secret.XXXXXX")
+    echo "$SAMESTEP_SECRET" >"$draft"
+    mv -fT "$draft" "$job/secret"
+)
 
 # The job's last halt, as JSON. It is in the shared folder before any task hears of it.
 last_halt() {

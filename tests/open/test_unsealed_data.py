@@ -1,11 +1,10 @@
-"""Where a missing seal refuses a harmless program, and where a stranger can supply the seal."""
+"""Where a missing seal refuses a harmless program."""
 
 import pytest
 
 from tests.interface.small_jobs import write
-from tests.launcher.test_slurm_script import submit
 from tests.open.expected import expect, open_bug
-from tests.postmortem.test_trusted_folders import RUN, as_another_user, has_run
+from tests.postmortem.test_trusted_folders import RUN, as_another_user
 
 pytestmark = pytest.mark.slow
 MODEL = """
@@ -33,14 +32,3 @@ def test_a_copy_of_the_model_or_a_log_in_memory_resumes_in_a_new_home(shell, lib
     code = (resumed := shell.start(*RUN, "train.py")).process.wait()
     assert code == 0 or (code == 2 and "--trust" in resumed.err), resumed.err
     expect(code == 0)
-
-
-@open_bug("slurm-script-trusts-a-found-secret")
-def test_the_slurm_script_calls_nothing_from_a_strangers_folder(shell):
-    before, loop = "from functools import partial; report = int", "if n == 9: report()"
-    write(shell, before=before, loop=f"{loop}\nif n == 1: report = partial(os.mknod, 'ran')")
-    theirs = {"XDG_STATE_HOME": str(shell.folder / "their home")}
-    submit(shell, "--until", 8, "train.py", then="exit 75", env=theirs).ends_with(75)
-    write(shell, before=before, loop=loop)
-    assert submit(shell, "train.py", then="exit 0").process.wait() in (0, 2)
-    expect(not has_run(shell))

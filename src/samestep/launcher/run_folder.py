@@ -15,7 +15,7 @@ from samestep.core.errors import DataError, UsageError
 from samestep.core.os_text import storable
 from samestep.core.seats import Seats
 from samestep.protocol.history import History
-from samestep.storage import adoption
+from samestep.storage import adoption, own_jobs
 from samestep.storage.ledger import most_advanced_log, read_log
 from samestep.storage.run_files import Note, RunFiles
 from samestep.system.atomic import replacing
@@ -61,8 +61,8 @@ class RunFolder(RunFiles):
         return f"a job is already running in {self.path}: stop it first"
 
     def make_secret(self) -> None:
-        if not self.secret_file.exists():
-            _write_file(self.secret_file, f"{secrets.token_hex(32)}\n".encode(), 0o600)
+        """Others may know one that is here: a copy drops modes, and a folder has its author's."""
+        _write_file(self.secret_file, f"{secrets.token_hex(32)}\n".encode(), 0o600)
 
     def choose_shared(self, given: Location | None) -> tuple[Location | None, bool]:
         """The --checkpoint-dir in force, and whether it is only remembered from an earlier run."""
@@ -79,13 +79,30 @@ class RunFolder(RunFiles):
                     f"would change that run's shared folder. If it takes that run's place, give "
                     f"--checkpoint-dir {before}. If not, copy that folder too, and name the copy"
                 )
+            if before and not self._is_users_choice(before):
+                raise UsageError(
+                    f"{self._note} names {str(before)!r} as the shared folder, and you have not "
+                    "used that with this home. It would get your source and checkpoints. If it is "
+                    "yours, name it with --checkpoint-dir"
+                )
             return before, before is not None and str(before) == self.note().checkpoint_dir
         if before == self.path and not (isinstance(given, Path) and self._is_at(given)):
             raise UsageError(
                 f"{self.path} holds the job's history and checkpoints, so it is the job's "
                 "--checkpoint-dir. Leave that option out, or move the folder and name it there"
             )
+        own_jobs.note_as_chosen(given)
         return given, False
+
+    def _is_users_choice(self, shared: Location) -> bool:
+        """This folder may be a stranger's, who can write any note, and any claim on their store."""
+        if shared == self.location:
+            return True
+        if isinstance(shared, Path):
+            require_own(shared, option="--checkpoint-dir")
+            if shared.resolve().is_relative_to(self.path.resolve()) or self.has_claimed(shared):
+                return True
+        return own_jobs.was_chosen(shared)
 
     def adopt(self) -> int:
         """Lets the next start go on from the ledgers here. Returns how many steps they have."""

@@ -72,36 +72,39 @@ class BlockFiles:
         job: int,
         kept: Collection[Block],
         kept_at: int,
+        private: int = 0,
     ) -> tuple[Block, ...]:
         """Makes a block of each part, which is in pieces, durable.
 
         Meanwhile nobody deletes a file of the blocks in `kept` that is from a step up to `kept_at`.
+        Only their owner can read the last `private` parts.
         """
         copies = by_digest(x for x in (self.all() if kept or self._edition else ()) if x.job == job)
         superseded: list[BlockFile] = []  # They may be damaged, which is why a replay has come.
 
-        def put_one(pieces: Sequence[Bytes]) -> Block:
+        def put_one(number: int) -> Block:
+            pieces, is_private = parts[number], number >= len(parts) - private
             data = pieces[0] if len(pieces) == 1 else np.concatenate(pieces)
             block = block_of(data)
             older = [each.path for each in copies.get(block.digest, ()) if each.step <= kept_at]
             if block not in kept or len(older) < _COPIES:
-                self.write(self.path(block, step, job), data)
+                self.write(self.path(block, step, job), data, is_private=is_private)
                 same = (each for each in copies.get(block.digest, ()) if each.step == step)
                 superseded.extend([each for each in same if each.edition < self._edition])
             elif not self._is_sound(path := older[digest_of(step) % len(older)], block):
-                self.write(path, data)  # This mends the earlier checkpoints too.
+                self.write(path, data, is_private=is_private)  # This mends earlier checkpoints too.
             return block
 
-        blocks = tuple(in_threads(put_one, parts, self.threads))
+        blocks = tuple(in_threads(put_one, range(len(parts)), self.threads))
         if blocks:
             self.sync()
         self.remove(superseded)
         return blocks
 
-    def write(self, path: Location, data: Bytes) -> None:
+    def write(self, path: Location, data: Bytes, *, is_private: bool) -> None:
         """It is durable after `sync`."""
         with trying_to(f"write {path}"):
-            write_durably(path, data.data, with_name=False)
+            write_durably(path, data.data, with_name=False, is_private=is_private)
         self._traffic.moved += len(data)
 
     def sync(self) -> None:

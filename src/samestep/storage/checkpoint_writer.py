@@ -45,6 +45,7 @@ class ShareWriter:
             raise DataError("a later checkpoint displaced it")
         order, cut = waiting
         store = store.in_edition(order.edition)
-        own = store.put(join.step, [*cut.head, *cut.carried], job=job, base=order.base)
+        parts = [*cut.head, *cut.carried]
+        own = store.put(join.step, parts, job=job, base=order.base, carried=len(cut.carried))
         listing = Listing(own[: len(cut.head)] + join.tensors, own[len(cut.head) :], join.pieces)
         return Saved(join.view, join.step, store.publish(join.step, listing, job=job))

@@ -2,6 +2,7 @@
 
 A file is trusted only if its bytes hash to the digest that the ledger names. It holds a small
 state, or lists the blocks of a large one, which were all durable before it was written.
+Carried data may hold a token, so only its owner can read a file with any.
 """
 
 import logging
@@ -19,7 +20,7 @@ from samestep.core.errors import DataError, trying_to
 from samestep.core.listing import LOOSE, Listing, is_listing, listing_in
 from samestep.core.reduce.combine import Bytes
 from samestep.protocol.retention import File
-from samestep.state.safetensors_file import METADATA
+from samestep.state.safetensors_file import CARRIED, METADATA
 from samestep.storage.block_files import BLOCKS, EDITION, BlockFile, BlockFiles, edition_mark
 from samestep.storage.checkpoint_reader import (
     CheckpointFile,
@@ -115,7 +116,7 @@ class Checkpoints:
         digest = checksum_of_parts(parts)
         path = self._path((step, digest), job, self._edition)
         with trying_to(f"write {path}"):
-            write_durably(path, *(part.data for part in parts))
+            write_durably(path, *(part.data for part in parts), is_private=_has_carried(parts[0]))
         for older in self._first.paths().get((step, digest), ()) if self._edition else ():
             if _is_of(name := _name(older), job) and _edition(name) < self._edition:
                 with suppress(OSError):  # It may be damaged, which is why a replay has come.
@@ -123,16 +124,25 @@ class Checkpoints:
         return digest
 
     def put(
-        self, step: int, parts: Sequence[Sequence[Bytes]], *, job: int, base: File | None = None
+        self,
+        step: int,
+        parts: Sequence[Sequence[Bytes]],
+        *,
+        job: int,
+        base: File | None = None,
+        carried: int = 0,
     ) -> tuple[Block, ...]:
-        """Stores blocks. `base` is an earlier checkpoint, which stays until this one counts."""
+        """Stores blocks. `base` is an earlier checkpoint, which stays until this one counts.
+
+        The last `carried` parts are of carried data.
+        """
         kept: Collection[Block] = ()
         if base and parts:
             assert base[0] < step
             paths = self._first.paths().get(base, [self._path(base, job)])
             kept = self._named_by(paths[-1], base) or ()
         return self._blocks.put(
-            parts, step=step, job=job, kept=kept, kept_at=base[0] if base else 0
+            parts, step=step, job=job, kept=kept, kept_at=base[0] if base else 0, private=carried
         )
 
     def publish(self, step: int, listing: Listing, *, job: int) -> int:
@@ -170,15 +180,15 @@ class Checkpoints:
         def read(path: Location) -> Bytes | None:
             return CheckpointFile(path, file[1], source.traffic).content()
 
-        def write(block: Block, data: Bytes) -> None:
+        def write(carried: Collection[Block], block: Block, data: Bytes) -> None:
             try:
-                blocks.write(blocks.path(block, step, job), data)
+                blocks.write(blocks.path(block, step, job), data, is_private=block in carried)
             except DataError as error:
                 raise _NotWritten(error) from None
 
         content = first_sound(source.paths().get(file, ()), read, source._absent(step))
         if is_listing(content):
-            source.open(*file).visit(write)
+            source.open(*file).visit(partial(write, listing_in(content.tobytes()).carried))
             blocks.sync()
         return partial(self.save, step, content, job=job)
 
@@ -309,6 +319,12 @@ class Checkpoints:
 
     def _listing(self) -> list[Location]:
         return [x for each in self.folders for x in files_in(each) if x.name.startswith("step-")]
+
+
+def _has_carried(beginning: Bytes) -> bool:
+    """Takes at least a file's whole header."""
+    end = 8 + int.from_bytes(beginning[:8].tobytes(), "little")
+    return CARRIED.encode() in beginning[:end].tobytes()
 
 
 def _name(path: Location) -> re.Match[str]:

@@ -3,6 +3,7 @@
 Each note is an empty file, named by a digest. See journal/trusting-a-folder.md.
 """
 
+import os
 from collections.abc import Sequence
 from contextlib import suppress
 from hashlib import sha256
@@ -11,7 +12,8 @@ from pathlib import Path
 import msgspec
 
 from samestep.core.entries import SourceFile, Start
-from samestep.system.seals import home_folder
+from samestep.system.paths import Location
+from samestep.system.seals import home_folder, in_home
 
 
 def note_as_own(job: int, start: Start, files: Sequence[SourceFile]) -> None:
@@ -27,6 +29,24 @@ def is_own(job: int, start: Start, files: Sequence[SourceFile] = ()) -> bool:
     with suppress(OSError, RuntimeError):
         return _note(job, start, files).exists()
     return False
+
+
+def note_as_chosen(shared: Location) -> None:
+    """The user has named this --checkpoint-dir. With no home, they must name it each time."""
+
+    def write() -> None:
+        _choice(shared).parent.mkdir(0o700, parents=True, exist_ok=True)
+        _choice(shared).touch()
+
+    in_home(write, patience_s=1)
+
+
+def was_chosen(shared: Location) -> bool:
+    return bool(in_home(lambda: _choice(shared).exists()))
+
+
+def _choice(shared: Location) -> Path:
+    return home_folder() / "folders" / sha256(os.fsencode(str(shared))).hexdigest()
 
 
 def _note(job: int, start: Start, files: Sequence[SourceFile]) -> Path:

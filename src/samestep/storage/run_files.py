@@ -194,8 +194,11 @@ class RunFiles:
         if former in (None, self.path) or not os.path.isabs(named):
             return None
         beside = Path(os.path.normpath(self.path / os.path.relpath(named, former)))
+        return beside if self.has_claimed(beside) else None
+
+    def has_claimed(self, shared: Path) -> bool:
         jobs = {FolderClaim(agent).owner() for agent in self.path.glob("agent-*/")} - {0}
-        return beside if FolderClaim(beside).owner() in jobs else None
+        return FolderClaim(shared).owner() in jobs
 
     def checkpoints(self) -> Checkpoints:
         own = [self.path / FOLDER, *sorted(self.path.glob(f"agent-*/{FOLDER}"))]

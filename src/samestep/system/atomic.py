@@ -7,6 +7,7 @@ import errno
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from uuid import uuid4
 
@@ -31,7 +32,9 @@ def replacing(path: Path, *, hidden: bool = False) -> Iterator[Path]:
         draft.unlink(missing_ok=True)
 
 
-def write_durably(path: Path | Url, *parts: bytes | memoryview, with_name: bool = True) -> None:
+def write_durably(
+    path: Path | Url, *parts: bytes | memoryview, with_name: bool = True, is_private: bool = False
+) -> None:
     """Makes the folder if need be. When this returns, the file survives a power loss.
 
     It syncs a piece at a time, since a commit on the same disk waits for a sync that is under way.
@@ -40,7 +43,8 @@ def write_durably(path: Path | Url, *parts: bytes | memoryview, with_name: bool 
     if isinstance(path, Url):
         path.write(b"".join(parts))
         return
-    with making(path), replacing(path) as draft, draft.open("wb") as file:
+    opener = partial(os.open, mode=0o600 if is_private else 0o666)
+    with making(path), replacing(path) as draft, open(draft, "wb", opener=opener) as file:
         synced = 0
         for part in parts:
             for start in range(0, len(part), _SYNCED_BYTES):

@@ -15,6 +15,7 @@ from functools import cache
 from hashlib import sha256
 from pathlib import Path
 from tempfile import NamedTemporaryFile
+from typing import TypeVar
 
 from samestep.system import given_key
 
@@ -23,6 +24,7 @@ _NAME_BYTES, _KEY_BYTES = 8, 32
 BLANK = bytes(_NAME_BYTES + 32)  # A seal is its key's name, and an HMAC.
 _OWN = "own"  # The name of the key for jobs with no secret of the user's.
 _PATIENCE_S = 10.0  # With a home that hangs.
+_Found = TypeVar("_Found")
 
 
 def home_folder() -> Path:
@@ -38,13 +40,13 @@ def hand_down(secret: bytes | None) -> None:
     made = hmac.digest(secret, b"seals", "sha256") if secret else key()
     os.environ[given_key.VARIABLE] = made.hex()
     if secret:
-        _in_home(lambda: _keep(_name(made).hex(), made), patience_s=1)
+        _key_in_home(lambda: _keep(_name(made).hex(), made), patience_s=1)
 
 
 @cache
 def key() -> bytes:
     new = secrets.token_bytes(_KEY_BYTES)  # With no home to keep it, it serves for one run.
-    return given_key.take() or _in_home(lambda: _keep(_OWN, new)) or new
+    return given_key.take() or _key_in_home(lambda: _keep(_OWN, new)) or new
 
 
 def sealed(data: bytes) -> bytes:
@@ -64,8 +66,8 @@ def is_trusted(data: bytes) -> bool:
     return (
         os.environ.get(TRUST_VARIABLE) == "1"
         or fits(key())
-        or fits(_in_home(lambda: _read(seal[:_NAME_BYTES].hex())))
-        or fits(_in_home(lambda: _read(_OWN)))
+        or fits(_key_in_home(lambda: _read(seal[:_NAME_BYTES].hex())))
+        or fits(_key_in_home(lambda: _read(_OWN)))
     )
 
 
@@ -92,9 +94,15 @@ def _keep(name: str, new: bytes) -> bytes:
     return _read(name)
 
 
-def _in_home(get: Callable[[], bytes], patience_s: float = _PATIENCE_S) -> bytes | None:
+def _key_in_home(get: Callable[[], bytes], patience_s: float = _PATIENCE_S) -> bytes | None:
     """None if the home gives no whole key in time."""
-    found: list[bytes] = []
+    found = in_home(get, patience_s)
+    return found if found and len(found) == _KEY_BYTES else None
+
+
+def in_home(get: Callable[[], _Found], patience_s: float = _PATIENCE_S) -> _Found | None:
+    """None if the home fails or hangs."""
+    found: list[_Found] = []
 
     def work() -> None:
         with suppress(OSError, RuntimeError):
@@ -102,4 +110,4 @@ def _in_home(get: Callable[[], bytes], patience_s: float = _PATIENCE_S) -> bytes
 
     (thread := threading.Thread(target=work, daemon=True)).start()
     thread.join(patience_s)
-    return next((each for each in found if len(each) == _KEY_BYTES), None)
+    return next(iter(found), None)

@@ -19,7 +19,7 @@ from samestep.state.outside.census import Bulk, Census, Known, Opened, Path
 from samestep.state.outside.interpreter import CannotSave
 from samestep.state.outside.kinds import attributes_of, is_a
 from samestep.state.outside.methods import reached_from
-from samestep.state.outside.parts import containers, iterators, objects, running
+from samestep.state.outside.parts import containers, iterators, objects, process, running
 from samestep.state.outside.parts.base import BASES, CONTENT, KEYS, PLACE, Items
 from samestep.state.outside.plain import NOT_PLAIN, plain_node
 
@@ -53,7 +53,7 @@ class Bases:
         return {each.path: each for each in (*self._census.all(), *self._census.roots.values())}
 
     def of(self, owner: Any, known: Known, key: str) -> Base:
-        mark = known.marks.get(key)
+        mark = known.marks.get(key, credential_in(known, key))
         way = [turn for turn, _ in self._way(known.path)]
         return Base(
             _digest(mark, 2), _shape(owner, known, key), way, self._inputs(owner, known, key)
@@ -109,6 +109,11 @@ class Bases:
                 inner = mark if type(mark) is list else ()
                 scopes += (x for x in inner if type(x) is Known and x not in scopes)
         return _digest([_digest(x, int(_is_container(x))) for x in marks], 0) or 1
+
+
+def credential_in(known: Known, key: str) -> str | None:
+    """The one that the environment had when the loop began. A restore spares it if it is new."""
+    return known.kind.first_credential(key) if type(known.kind) is process.Process else None
 
 
 def _is_container(mark: Any) -> bool:

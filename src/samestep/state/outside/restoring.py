@@ -15,7 +15,7 @@ from samestep.state.outside.census import Census, Known, Path, parts_of
 from samestep.state.outside.changes import Change, has_place
 from samestep.state.outside.decoding import Decoder
 from samestep.state.outside.kinds import is_a
-from samestep.state.outside.merging import Bases, merged
+from samestep.state.outside.merging import Bases, credential_in, merged
 from samestep.state.outside.parts import containers, kind_of, objects
 from samestep.state.outside.parts.base import CONTENT, PLACE, YIELD, Items, Kind
 from samestep.state.outside.parts.running import Generator, Gone
@@ -174,6 +174,8 @@ class Restore:
                 return
             theirs = change.base or self._bases.of(owner, known, key)
             ours = self._bases.check(theirs, owner, known, key)
+            if credential_in(known, key) and (change.base is None or theirs.first != ours.first):
+                return
             is_place = key.startswith("(") and key not in (CONTENT, "(value)")
             is_merged = (
                 is_place or theirs.shape != ours.shape or known.marks.get(key) == [change.node]

@@ -22,6 +22,7 @@ from samestep.device import visible
 from samestep.state.tensors import imported_torch
 from samestep.system.own_code import name_script
 from samestep.system.pools import POOLS, overcommit, with_threads
+from samestep.transport.access import SECRET_VARIABLE
 from samestep.transport.memory import raise_descriptor_limit
 from samestep.worker.start import restart
 
@@ -57,6 +58,7 @@ def start_own_job() -> int:
             pass_fds=[theirs.fileno()],
             start_new_session=True,  # Ctrl-C is for the program alone.
         )
+    os.environ.pop(SECRET_VARIABLE, None)  # Training code often logs its whole environment.
     atexit.register(_explain_options, folder)  # It runs after `_end`.
     _ends.append(partial(_end, ours, launcher, os.getpid()))
     atexit.register(end)

@@ -9,6 +9,7 @@ import decimal
 import dis
 import logging
 import os
+import re
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import suppress
@@ -86,6 +87,9 @@ _TORCH = {
 )
 _GRAD_MODE = "torch.is_grad_enabled()"
 _ENVIRON, _LOGGER = "os.environ.", "logging."
+_CREDENTIAL = re.compile(
+    r"os\.environ\..*(TOKEN|SECRET|PASSWORD|PASSWD|CREDENTIALS?|AUTH|_KEY|_KEY_ID)", re.IGNORECASE
+)
 _LOADS = "LOAD_NAME", "LOAD_GLOBAL", "LOAD_FAST", "LOAD_DEREF"
 
 
@@ -132,6 +136,11 @@ class Process(Frame):
             delattr(*places[key])
         else:
             setattr(*places[key], item)
+
+    def first_credential(self, key: str) -> str | None:
+        """What this variable began as, if it is named like one that holds a credential."""
+        assert self._first is not None
+        return self._first.get(key) if _CREDENTIAL.fullmatch(key) else None
 
     def _begin(self, stack: Stack, saved: Saved) -> None:
         _own_variables()
