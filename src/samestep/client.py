@@ -38,10 +38,12 @@ from samestep.core.messages.status import (
 from samestep.core.os_text import as_given
 from samestep.core.seats import Seats
 from samestep.storage.claims import FolderClaim
+from samestep.storage.pool_sets import take_back_resume
 from samestep.storage.run_files import RunFiles
 from samestep.storage.tenancy import tenants
 from samestep.storage.tokens import latest_run
 from samestep.system.lock import is_locked
+from samestep.system.paths import Location
 from samestep.system.trusted_files import require_own
 from samestep.transport.access import read_secret, split_addresses
 from samestep.transport.tcp import RedialingLink
@@ -401,6 +403,8 @@ class Target:
                 f"If it is running, give its --dir or its {option}"
             )
         self._refuse_if_elsewhere()
+        if shared := self._own_shared():
+            take_back_resume(shared)
         return status
 
     def _refuse_if_sitting_out(self, timeout_s: float) -> None:
@@ -419,10 +423,11 @@ class Target:
         if self.folder and found and found != sorted(self.folder.note().coordinators):
             raise self._unreachable(found)
 
+    def _own_shared(self) -> Location | None:
+        return None if self.folder is None or self.folder.original() else self.folder.shared()
+
     def _tenants(self) -> list[str]:
-        if self.folder is None or self.folder.original() or not (shared := self.folder.shared()):
-            return []
-        return tenants(shared)
+        return tenants(shared) if (shared := self._own_shared()) else []
 
     def _unreachable(self, found: list[str]) -> UsageError:
         assert self.folder is not None

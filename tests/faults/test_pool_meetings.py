@@ -13,7 +13,7 @@ import pytest
 from samestep.client import Target
 from samestep.core.errors import DataError, Exit
 from samestep.core.seats import Seats
-from samestep.launcher.own_set import Watch
+from samestep.launcher.set_watch import Watch
 from samestep.storage import pool_sets
 from samestep.storage.archive import Archive
 from samestep.storage.run_files import RunFiles

@@ -7,7 +7,7 @@ import pytest
 
 from samestep.core.errors import DataError
 from samestep.core.seats import Seats
-from samestep.launcher.own_set import Watch
+from samestep.launcher.set_watch import Watch
 from samestep.storage import pool_sets
 from samestep.storage.archive import Archive
 from samestep.storage.checkpoints import Checkpoints

@@ -64,7 +64,7 @@ class SharedFolder:
         """
         self.former = former
         self.home = own.parent if launched else own  # The --dir that the user has given.
-        self.own_set = pool_sets.own_set(self.home)[0]
+        self.own_set = pool_sets.own_set(self.home).number
         # Of the run that last got further: its entry, and how many came before its folder was used.
         self.last_run: Run | None = None
         self.before_folder = self._before_view_folder = 0

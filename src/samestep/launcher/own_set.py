@@ -18,79 +18,48 @@ from functools import partial
 import msgspec
 
 from samestep.core.entries import Halt
-from samestep.core.errors import DataError, Exit, UsageError, trying_to
+from samestep.core.errors import DEPARTURE, DataError, Exit, UsageError
 from samestep.core.messages.status import Status
+from samestep.core.os_text import storable
 from samestep.core.seats import Seats
 from samestep.launcher import other_job
-from samestep.launcher.cluster import OneMachine
+from samestep.launcher.cluster import SHARED_S, OneMachine
 from samestep.launcher.commands import Commands
+from samestep.launcher.pool_home import PoolHome
 from samestep.launcher.progress import Progress
-from samestep.launcher.renumber import history_of, mark_host
-from samestep.launcher.run_folder import RunFolder
+from samestep.launcher.renumber import mark_host
 from samestep.launcher.seating import in_order
+from samestep.launcher.set_watch import Watch
 from samestep.launcher.supervisor import RunResult, Service
 from samestep.protocol.succession import host_in
 from samestep.storage import pool_sets
-from samestep.storage.archive import Archive
-from samestep.storage.claims import FolderClaim
-from samestep.storage.ledger import retire
-from samestep.storage.pool_sets import Latest, Sign
+from samestep.storage.pool_sets import Sign
 from samestep.storage.run_files import Note
 from samestep.storage.tenancy import require_no_other_job
+from samestep.system import patience
 from samestep.system.event_loop import on_a_thread
 from samestep.system.paths import Location
 from samestep.transport import handshake
 
 log = logging.getLogger(__name__)
 
-_VACANT_TIMEOUTS = 3
-_LOOKS_A_TIMEOUT = 4
 # Each set has other ports than the last few, so that a machine which wakes meets none of the new.
 _PORTS_A_SET, _ROUNDS = 5, 20
 LAST_PORT = 65536 - _PORTS_A_SET * _ROUNDS
 _SET_IS_GONE = RunResult(Exit.UNAVAILABLE, "the pool's coordinators are gone")
 
 
-class Watch:
-    """Counts only the time in which the folder could be read and written.
-
-    So an outage deposes nobody. A set's claim is never removed, so a folder that lacks one which it
-    has had is away too.
-    """
-
-    def __init__(self, shared: Location, timeout_s: float) -> None:
-        self.every_s, self._limit_s = timeout_s / _LOOKS_A_TIMEOUT, _VACANT_TIMEOUTS * timeout_s
-        self.shared, self.seen = shared, Latest(0, False, None)
-        self._still_s, self._looked_at = 0.0, time.monotonic()
-
-    @property
-    def is_vacant(self) -> bool:
-        sign = self.seen.sign
-        return (
-            not self.seen.claimed or self._still_s > self._limit_s or bool(sign and sign.is_closed)
-        )
-
-    def look(self, *, is_led: bool = False) -> None:
-        """It may block. Raises `DataError`."""
-        still_s, self._still_s = self._still_s, 0.0
-        before, self.seen = self.seen, pool_sets.latest_since(self.shared, self.seen.claimed)
-        if self.seen == before and before.claimed and not is_led:
-            pool_sets.require_writable(self.shared)
-            self._still_s = still_s + min(time.monotonic() - self._looked_at, 2 * self.every_s)
-        self._looked_at = time.monotonic()
-
-
 def serve_pool(commands: Commands, shared: Location, *, seats: int, port: int) -> RunResult:
     """Returns when the job is over for this machine. `commands` lack the coordinators."""
-    home, watch = RunFolder(commands.folder), Watch(shared, commands.options.machine_timeout)
+    home, watch = PoolHome(commands.folder), Watch(shared, commands.options.machine_timeout)
     if home.ledgers() and pool_sets.own_set(home.path)[0] is None:
         raise UsageError(f"{home.path} has the ledger of a job that is no pool: give another --dir")
     home.attend()
-    trouble = ""
+    trouble, knock = "", secrets.token_hex(8)
     while True:
         signal.signal(signal.SIGTERM, lambda *_: sys.exit(Exit.STOPPED))
         try:
-            found = _find_set(commands, watch, seats=seats, port=port)
+            found = _find_set(commands, watch, knock, seats=seats, port=port)
         except DataError as error:
             if trouble != (trouble := str(error)):
                 log.warning("waiting for the shared folder: %s", error)
@@ -99,17 +68,18 @@ def serve_pool(commands: Commands, shared: Location, *, seats: int, port: int) -
             return found
         if found and (end := _serve_set(commands, watch, found)):
             return end
-        time.sleep(watch.every_s)
+        time.sleep(watch.newcomers_pause_s)
 
 
 def _find_set(
-    commands: Commands, watch: Watch, *, seats: int, port: int
+    commands: Commands, watch: Watch, knock: str, *, seats: int, port: int
 ) -> Sign | RunResult | None:
     """The set to join, which it may have just formed, or how the job has ended, or None to wait."""
+    home, shared = PoolHome(commands.folder), watch.shared
+    home.require_own_folder(shared)
+    home.hand_in_halt(shared)
     watch.look()
-    home, shared, sign = RunFolder(commands.folder), watch.shared, watch.seen.sign
-    if not watch.seen.claimed and (history := history_of(home)) and history.cursor:
-        _require_history(home, shared)
+    sign = watch.seen.sign
     halt, is_resumed = pool_sets.last_halt(shared)
     if halt and not is_resumed:
         if why := other_job.by_history(shared, commands.launch):
@@ -129,43 +99,50 @@ def _find_set(
         require_no_other_job(shared)
         if not pool_sets.form(shared, own):
             return None
+        if halt and pool_sets.last_halt(shared) == (halt, False):  # `stop` took the resume back.
+            pool_sets.show(
+                shared, msgspec.structs.replace(own, is_closed=True, stop=sign and sign.stop)
+            )
+            return None
         log.warning("this host begins set %d of the pool's coordinators", number)
-        _enter(home, own)
+        home.enter(shared, own)
         watch.look()
         return own
-    if sign is None or not watch.seen.is_formed:
+    if sign is None or watch.seen.formed != sign.number:
         return None
-    if pool_sets.own_set(home.path)[1] != sign.name:
-        # With empty disks in most seats it would begin a second ledger in that set's name.
-        here = [each for each in sign.seats.addresses if host_in(each) == commands.host]
-        if 2 * len(here) > len(sign.seats.addresses):
-            return None
-        _enter(home, sign)
+    is_member = pool_sets.own_set(home.path).name == sign.name
+    if is_member and home.has_used(shared):
+        return sign
+    # With empty disks in most seats it would begin a second ledger in that set's name.
+    here = [each for each in sign.seats.addresses if host_in(each) == commands.host]
+    if not is_member and 2 * len(here) > len(sign.seats.addresses):
+        return None
+    if not _is_let_in(shared, sign, knock):
+        return None
+    if is_member:
+        pool_sets.note_own_set(home.path, shared, sign)
+    else:
+        home.enter(shared, sign)
     return sign
 
 
-def _require_history(home: RunFolder, shared: Location) -> None:
-    """A machine that starts while the folder is away must not begin the job again."""
-    if not Archive(shared).segments():
-        raise DataError(
-            f"{shared} has nothing of the job whose ledger is in {home.path}. Mount it. To begin "
-            "a new job there, give a new --dir"
-        )
-
-
-def _enter(home: RunFolder, sign: Sign) -> None:
-    """An earlier set's ledgers are kept aside, since they may go on where this one's does not."""
-    if pool_sets.own_set(home.path)[0] is not None:
-        for ledger in home.ledgers():
-            retire(ledger)
-        with trying_to(f"write to {home.path}"):  # That set may have begun a job and saved none.
-            FolderClaim(home.path / "agent-0").path.unlink(missing_ok=True)
-    pool_sets.note_own_set(home.path, sign)
+def _is_let_in(shared: Location, sign: Sign, knock: str) -> bool:
+    """Whether the set has shown that it has this very folder, and not one that was copied here."""
+    try:
+        if knock in sign.knocks:
+            pool_sets.remove_knock(shared, knock)
+        elif knock not in pool_sets.knocks(shared):
+            pool_sets.knock(shared, knock)
+    except DataError:
+        if sign.folder != storable(str(shared)):
+            raise
+        return True  # A pool takes machines in while its folder is full.
+    return knock in sign.knocks
 
 
 def _serve_set(commands: Commands, watch: Watch, sign: Sign) -> RunResult | None:
     """Returns None if this machine is to look for another set."""
-    home, addresses = RunFolder(commands.folder), in_order(sign.seats)
+    home, addresses = PoolHome(commands.folder), in_order(sign.seats)
     places = [at for at, each in enumerate(addresses) if host_in(each) == commands.host]
     for place in places:
         mark_host(home.path / f"coordinator-{place}", commands.host)
@@ -179,18 +156,44 @@ def _serve_set(commands: Commands, watch: Watch, sign: Sign) -> RunResult | None
     secret = str(commands.secret_file) if commands.secret_file else None
     home.publish(Note(addresses, secret, launched=True))
     end = machine.supervise()
+    if end.status and end.status.last_halt and machine.commands.coordinators:
+        home.note_halt(end.status.last_halt)
+        home.note_end(0)  # So `stop` returns meanwhile.
+        asyncio.run(_stay_for_folder(home, watch, is_leaving=machine.stopping))
     is_superseded = False
     with suppress(DataError):
         is_superseded = pool_sets.latest(watch.shared).claimed > sign.number
         if end.status is not None and machine.commands.coordinators:
             pool_sets.show(watch.shared, _closed(sign, end.status))
     if end is _SET_IS_GONE or (is_superseded and end.code not in (Exit.FINISHED, Exit.INTERRUPTED)):
-        return RunResult(Exit.STOPPED, end.reason) if machine.stopping else None
+        if machine.stopping:
+            return RunResult(Exit.STOPPED, end.reason)
+        is_drained = machine.is_going and not machine.is_unwelcome
+        return RunResult(Exit.FINISHED, DEPARTURE) if is_drained else None
     if end.status is not None:
         home.note_end(0)
     if machine.is_unwelcome and end.status is None and not machine.stopping:
         return RunResult(Exit.USAGE, "this machine was turned away, as it says above")
     return end
+
+
+async def _stay_for_folder(home: PoolHome, watch: Watch, *, is_leaving: bool) -> None:
+    """Only the folder can keep the next machines from going on, so it must learn of the halt."""
+
+    async def hand_in() -> None:
+        trouble = ""
+        while True:
+            try:
+                return await on_a_thread(partial(home.hand_in_halt, watch.shared))
+            except (DataError, UsageError) as error:
+                if trouble != (trouble := str(error)):
+                    log.warning("this host stays while the folder lacks the job's end: %s", error)
+            await asyncio.sleep(watch.every_s)
+
+    task = asyncio.create_task(hand_in())
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
+    with suppress(asyncio.CancelledError, TimeoutError):
+        await asyncio.wait_for(task, SHARED_S if is_leaving else patience.CUT_OFF_S)
 
 
 def _closed(sign: Sign, status: Status) -> Sign:
@@ -204,6 +207,7 @@ class _Machine(OneMachine):
     def __init__(self, commands: Commands, watch: Watch, sign: Sign) -> None:
         super().__init__(commands, 0)
         self._watch, self._sign, self.is_unwelcome = watch, sign, False
+        self._is_short = False
 
     def turned_away(self, agent: Service) -> None:
         self.is_unwelcome = self.is_going = True
@@ -218,11 +222,27 @@ class _Machine(OneMachine):
             await asyncio.Future()  # The end cancels this.
         return first
 
+    def _note(self, status: Status) -> None:
+        super()._note(status)
+        least = self.commands.options.policy(self.commands.machines).min_machines or 1
+        self._is_short = len(status.agents) < least
+
     async def keep_seats(self) -> None:
         await asyncio.gather(super().keep_seats(), self._keep_sign())
 
     def open_progress(self) -> Progress:
         return Progress(silent=True)
+
+    def _show(self) -> None:
+        shared = self._watch.shared
+        sign = msgspec.structs.replace(
+            self._sign,
+            seats=self.client.seats,
+            knocks=pool_sets.knocks(shared),
+            folder=storable(str(shared)),
+            is_short=self._is_short,
+        )
+        pool_sets.show(shared, sign)
 
     async def _keep_sign(self) -> None:
         """Shows that the set has a leader, and ends this machine's part in one that has none."""
@@ -233,9 +253,9 @@ class _Machine(OneMachine):
             is_forming &= not is_led
             with suppress(DataError):
                 if self.commands.coordinators and (is_led or is_forming):
-                    sign = msgspec.structs.replace(self._sign, seats=self.client.seats)
-                    await on_a_thread(partial(pool_sets.show, watch.shared, sign))
-                await on_a_thread(partial(watch.look, is_led=is_led))
+                    await on_a_thread(self._show)
+                is_stranded = self.client.unled_since is not None
+                await on_a_thread(partial(watch.look, is_led=is_led, is_stranded=is_stranded))
                 seen = watch.seen.sign
                 is_silent = watch.is_vacant and not (seen and seen.is_closed and self._has_started)
                 is_another = seen is not None and seen.name != self._sign.name

@@ -313,7 +313,8 @@ class Supervisor(ABC):
                 stop = StopRequest(self._job, True, number, if_short=self.LEAVES_ALONE)
                 self.client.send(stop)
                 self.leave(status)
-            elif status.agents:  # Until one is heard, the size is that of the run before.
+            # Until an agent is heard, the size is that of the run before.
+            elif status.agents or (self.is_going and self.LEAVES_ALONE):
                 self.ensure_agents(status.wanted_machines)
             self._progress.show(status)
             await self.pause()

@@ -258,12 +258,12 @@ def _unlockable_by_readers(path: Path) -> Iterator[None]:
             log.chmod(usual_mode)
 
 
-def retire(folder: Path) -> Path:
+def retire(folder: Path, prefix: str = "outdated-") -> Path:
     """Moves a ledger aside, and returns where to. Raises `UsageError` if it is in use."""
     lock = lock_folder(folder, f"{folder} is in use")
     try:
         with trying_to(f"write to {folder}"):
-            return _set_aside(folder, "outdated-")
+            return _set_aside(folder, prefix)
     finally:
         os.close(lock)
 

@@ -4,6 +4,7 @@
     history/setN.entries-  that set's copy of the history, which begins with all that was there
     history/setN.formed    from now on that copy is the history
     samestep.set-N         where the set is, rewritten for as long as it has a leader
+    samestep.knock-X       a machine that is to join, which it does once the set's file repeats X
     samestep.probe         written by machines that see no such change, to rule out the folder
     samestep.resume-H      the halt with the digest H is not to keep the pool down
 
@@ -14,6 +15,7 @@ long anybody pauses. No clock has a part in that. See journal/pool-coordinators.
 Every function may block, and raises `DataError` if the folder fails.
 """
 
+import os
 import secrets
 from contextlib import suppress
 from pathlib import Path
@@ -23,7 +25,7 @@ import msgspec
 
 from samestep.core import entries
 from samestep.core.entries import Halt
-from samestep.core.errors import DataError, trying_to
+from samestep.core.errors import DataError, UsageError, trying_to
 from samestep.core.seats import Seats
 from samestep.storage.archive import Archive, Superseded
 from samestep.storage.claims import create_new
@@ -32,7 +34,7 @@ from samestep.system.anchors import anchor
 from samestep.system.atomic import write_durably
 from samestep.system.paths import Location
 
-_OWN = "samestep.set"
+_OWN, _KNOCK, _RESUME = "samestep.set", "samestep.knock-", "samestep.resume-"
 
 
 class Sign(msgspec.Struct, frozen=True):
@@ -45,11 +47,22 @@ class Sign(msgspec.Struct, frozen=True):
     is_closed: bool = False  # Its coordinators have left at the end of a run.
     beat: str = ""
     stop: Halt | None = None  # That of a job which had not begun, and so has no history.
+    knocks: tuple[str, ...] = ()  # Those that it has found in its own folder,
+    folder: str = ""  # which the writer has at this path.
+    is_short: bool = False  # Whether it has too few machines to train.
+
+
+class OwnSet(NamedTuple):
+    """The set to which the ledgers in a --dir belong, if any, and where this machine found it."""
+
+    number: int | None = None
+    name: str = ""
+    folder: str = ""  # Release 0.5.0 did not note it.
 
 
 class Latest(NamedTuple):
     claimed: int  # Zero if no set ever was.
-    is_formed: bool
+    formed: int
     sign: Sign | None
 
 
@@ -59,8 +72,8 @@ def latest(folder: Location) -> Latest:
     for path in (folder / f"{_OWN}-{claimed}", archive.mark(claimed, "formed")) if claimed else ():
         with trying_to(f"read {path}"), suppress(FileNotFoundError, msgspec.DecodeError):
             sign = msgspec.json.decode(path.read_bytes(), type=Sign)
-            return Latest(claimed, formed == claimed, sign)
-    return Latest(claimed, False, None)
+            return Latest(claimed, formed, sign)
+    return Latest(claimed, formed, None)
 
 
 def latest_since(folder: Location, claimed: int) -> Latest:
@@ -72,6 +85,32 @@ def latest_since(folder: Location, claimed: int) -> Latest:
         with trying_to(f"read {folder}"):
             anchor(folder, Archive(folder).mark(found.claimed, "claimed"))
     return found
+
+
+def has_had(folder: Location, number: int, name: str) -> bool:
+    mark = Archive(folder).mark(number, "claimed")
+    with trying_to(f"read {folder}"), suppress(FileNotFoundError, NotADirectoryError):
+        if mark.read_bytes() == name.encode():
+            anchor(folder, mark)
+            return True
+    return False
+
+
+def knock(folder: Location, name: str) -> None:
+    """A copy has all that the set has written. Only the set's own folder gets an answer."""
+    with trying_to(f"write to {folder}"):
+        write_durably(folder / f"{_KNOCK}{name}", b"knock\n")
+
+
+def knocks(folder: Location) -> tuple[str, ...]:
+    with trying_to(f"read {folder}"):
+        names = (file.name for file in folder.iterdir())
+        return tuple(name.removeprefix(_KNOCK) for name in names if name.startswith(_KNOCK))
+
+
+def remove_knock(folder: Location, name: str) -> None:
+    with trying_to(f"write to {folder}"):
+        (folder / f"{_KNOCK}{name}").unlink(missing_ok=True)
 
 
 def form(folder: Location, sign: Sign) -> bool:
@@ -98,6 +137,8 @@ def form(folder: Location, sign: Sign) -> bool:
             evict(folder)
         own.remove_sets_before(source)
         (folder / f"{_OWN}-{sign.number - 2}").unlink(missing_ok=True)
+        for name in knocks(folder):  # Machines that are still there knock again.
+            remove_knock(folder, name)
         return True
     return False
 
@@ -136,21 +177,45 @@ def last_halt(folder: Location) -> tuple[Halt | None, bool]:
 
 def ask_to_resume(folder: Location, halt: Halt) -> None:
     with trying_to(f"write to {folder}"):
-        write_durably(_resume_mark(folder, halt), b"asked\n")
+        write_durably(_resume_mark(folder, halt), b"%d\n" % Archive(folder).sets().claimed)
+
+
+def take_back_resume(folder: Location) -> None:
+    """Raises `UsageError` if a machine may have acted on it already.
+
+    That machine claims its set and then looks for the mark again, so one of the two sees the other.
+    """
+    halt, is_resumed = None, False
+    with trying_to(f"read {folder}"), suppress(FileNotFoundError, NotADirectoryError):
+        if any(file.name.startswith(_RESUME) for file in folder.iterdir()):
+            halt, is_resumed = last_halt(folder)
+    if not (halt and is_resumed):
+        return
+    with trying_to(f"write to {folder}"):
+        content = (mark := _resume_mark(folder, halt)).read_bytes()
+        mark.unlink()
+        claimed, _, sign = latest(folder)
+        is_later = content.strip().isdigit() and claimed > int(content)
+        if is_later and not (sign and sign.is_closed):
+            write_durably(mark, content)
+            raise UsageError(
+                f"the pool of {folder} has been resumed, and a machine has begun its next run. "
+                "To stop that, give the --dir of a machine that is running"
+            )
 
 
 def _resume_mark(folder: Location, halt: Halt) -> Location:
-    return folder / f"samestep.resume-{entries.digest_of(halt):016x}"
+    return folder / f"{_RESUME}{entries.digest_of(halt):016x}"
 
 
-def own_set(home: Path) -> tuple[int | None, str]:
-    """The number and the name of the set to which the ledgers in this --dir belong, if any."""
+def own_set(home: Path) -> OwnSet:
     with trying_to(f"read {home}"), suppress(FileNotFoundError, NotADirectoryError):
-        number, name = (home / _OWN).read_text().split()
-        return int(number), name
-    return None, ""
+        first, _, folder = os.fsdecode((home / _OWN).read_bytes()).partition("\n")
+        number, name = first.split()
+        return OwnSet(int(number), name, folder)
+    return OwnSet()
 
 
-def note_own_set(home: Path, sign: Sign) -> None:
+def note_own_set(home: Path, folder: Location, sign: Sign) -> None:
     with trying_to(f"write to {home}"):
-        write_durably(home / _OWN, f"{sign.number} {sign.name}\n".encode())
+        write_durably(home / _OWN, os.fsencode(f"{sign.number} {sign.name}\n{folder}"))

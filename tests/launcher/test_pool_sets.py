@@ -1,0 +1,49 @@
+"""What a pool's machine makes of the sets in its shared folder, with no process started."""
+
+from itertools import count
+
+import pytest
+
+from samestep.core import entries
+from samestep.core.errors import Exit, UsageError
+from samestep.core.seats import Seats
+from samestep.launcher import set_watch
+from samestep.launcher.pool_home import PoolHome
+from samestep.storage import pool_sets
+from samestep.storage.archive import Archive
+from samestep.storage.claims import create_new
+from samestep.storage.ledger import DATABASE, Ledger
+
+
+def sign(number):
+    return pool_sets.Sign(number, f"name{number}", Seats.of(["a:1"]), 1)
+
+
+def test_each_set_that_is_cut_short_gives_the_next_twice_the_time(tmp_path, monkeypatch):
+    monkeypatch.setattr(set_watch.time, "monotonic", count().__next__)
+    watch, waits = set_watch.Watch(tmp_path, timeout_s=4), []
+    for number in range(1, 5):
+        create_new(Archive(tmp_path).mark(number, "claimed"), b"name")
+        if number == 4:
+            create_new(Archive(tmp_path).mark(number, "formed"), b"")
+        watch.look()
+        waits.append(next(at for at in count() if watch.look() or watch.is_vacant))
+    assert waits == [12, 24, 48, 12]
+
+
+def test_a_machine_keeps_only_the_ledgers_of_the_set_before(tmp_path):
+    home, folder = PoolHome(tmp_path), tmp_path / "coordinator-0"
+    for number in range(1, 5):
+        home.enter(tmp_path / "shared", sign(number))
+        Ledger(folder, coordinators=1).close()
+    assert len(list(folder.rglob(DATABASE))) == 2
+
+
+def test_a_resume_that_a_machine_has_acted_on_is_not_taken_back(tmp_path):
+    halt = entries.Halt(Exit.STOPPED, "stopped", (), 0.0)
+    Archive(tmp_path).create([entries.encode(halt)])
+    pool_sets.ask_to_resume(tmp_path, halt)
+    assert pool_sets.form(tmp_path, sign(1))
+    with pytest.raises(UsageError, match="has begun its next run"):
+        pool_sets.take_back_resume(tmp_path)
+    assert pool_sets.last_halt(tmp_path) == (halt, True)
