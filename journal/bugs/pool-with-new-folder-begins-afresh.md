@@ -1,17 +1,13 @@
-# A pool with its own coordinators sets sound ledgers aside without a word, so a new `--checkpoint-dir` begins another job at step 0, and an older one takes committed steps.
+# A pool set its ledgers aside for any folder that it was given
 
-**Open.** An independent test of the operator's tools found it in 0.5.0. No fix has been tried.
+**Found by** an independent test of the operator's tools.
 
-Class: lost. Takes: plain use (a move to a new shared folder), or a restored backup. Promise: 91, 99, 75, and the table in docs/debugging.md. Repeats: 3 of 3 (new folder), 2 of 2 (older).
+**How it showed.** A stopped pool was launched on its old `--dir` with a new `--checkpoint-dir`, and began another job at step 0. With an older backup of its folder, 30 committed steps fell to 10.
 
-Trigger: stop a `launch --pool` with no `--coordinators` at step 20, give `samestep resume`, and launch on the same `--dir`, which has all three ledgers, with a new `--checkpoint-dir`. Or stop at 30, and put back the shared folder's backup of step 10.
+**Cause.** A machine retired its ledgers on entering any other set, and never asked whether that set had come of its own.
 
-Expected: the job goes on from its ledgers and copies its checkpoints, or exits 2 and prints `adopt`.
+**Fix.** A set's claim has its random name, and is never removed. A machine whose ledger has steps goes on only in a folder that has that claim. Otherwise it exits 2, or waits if its usual path is empty. A backup from the middle of the last run has the claim, and [gets the rest from the ledger](stop-in-outage-is-undone.md) if that run halted.
 
-Came: with the new folder, a job with another id trains from step 0, and `--dir` now shows that job. The old shared folder stays sound. With the older folder, the committed steps fall from 30 to 10, with no adoption. The ledgers survive only as `coordinator-N/outdated-*`.
+**Test.** `test_a_pool_goes_on_only_in_a_folder_that_has_had_its_set`, in `tests/faults/test_pool_folders.py`. It failed before the fix.
 
-Cause (read): `launcher/own_set.py:_enter` retires every ledger of an earlier set and unlinks the agent's claim. It compares neither the job's id, nor the ledger's length, nor `run.json`'s `checkpoint_dir` with the folder at hand. A share that is not mounted at the launch, and the lead "a fork's pool took over its parent's --dir", should go the same way; not run.
-
-Control: the same move under `launch --hosts` keeps the job's id. It is in the check. The older-folder half has no control of its own.
-
-Its script is in [`checks.patch`](../unfinished/checks.patch). It has no expected failure in `tests/` yet.
+**Cost.** Each pool needs a `--dir` of its own, and a move takes a copy of the folder. A machine with an empty disk cannot tell, and uses what it is given.

@@ -1,17 +1,11 @@
-# `stop` exits 0 on a pool that has been resumed and has no machine yet, and the next machine trains on.
+# A stop left a resumed pool open
 
-**Open.** An independent test of the operator's tools found it in 0.5.0. No fix has been tried.
+**Found by** an independent test of the operator's tools.
 
-Class: lesser. Takes: plain use. Promise: 94, 97, 105; docs/cluster.md: "`stop` ends the open run, even if no agent has called yet". Repeats: 3 of 3.
+**How it showed.** After `samestep resume --checkpoint-dir`, and before any machine came, `stop` exited 0. The next machine trained on.
 
-Trigger: with the pool's own coordinators, stop, `samestep resume --checkpoint-dir ck`, and then `samestep stop --dir` on a host's folder or on `ck`. A machine then comes.
+**Cause.** `resume` leaves a mark in the folder, and `stop` never looked at it.
 
-Expected: it exits 75, or `stop` exits 2.
+**Fix.** `stop` removes the mark. If a machine has claimed a set since, it puts the mark back and exits 2. A machine looks for the mark again after its claim, so one of the two sees the other.
 
-Came: both stops exit 0 with the old halt, and the machine takes the job from step 10 to its `--until`.
-
-Cause (read): `resume` only writes `samestep.resume-H` (`pool_sets.ask_to_resume`). `Target._stop` and `Target.status` in client.py never look at that mark.
-
-Control: with no `resume`, the machine exits 75 and commits nothing. It is in the check.
-
-Its script is in [`checks.patch`](../unfinished/checks.patch). It has no expected failure in `tests/` yet.
+**Test.** `test_a_stop_takes_back_a_resume_that_no_machine_has_heard`, in `tests/faults/test_pool_folders.py`. It failed before the fix.

@@ -117,6 +117,12 @@ class Client:
         word = self.leaders_word
         return word.coordinator.address if word and not word.seats.is_related(self.seats) else None
 
+    @property
+    def refusals(self) -> list[str]:
+        """Why its set may not begin. One that is still in an earlier epoch speaks for another."""
+        words = (x for x in self.words.values() if x.seats.epoch >= self.seats.epoch or x.leads)
+        return [word.coordinator.waiting_for for word in words if word.coordinator.refuses]
+
     def call(self, seats: Seats) -> None:
         """From now on it asks these coordinators."""
         self.seats, links = seats, {peer.address: peer for peer in self._peers}

@@ -349,8 +349,7 @@ class Supervisor(ABC):
                     return status
                 self.finish(RunResult(Exit.USAGE, f"{why}. Give this job another --port"))
             except NoLeader as error:
-                refusals = [each.waiting_for for each in error.coordinators if each.refuses]
-                if refusals and not self._saw_leader:
+                if (refusals := self.client.refusals) and not self._saw_leader:
                     await self.look_around()
                     self.finish(RunResult(Exit.USAGE, refusals[0]))
                 else:

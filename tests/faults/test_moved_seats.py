@@ -1,0 +1,78 @@
+"""A job whose seats have moved is launched again, on other hosts and disks, and stays one job."""
+
+import shutil
+
+import pytest
+
+from samestep.core.errors import Exit
+from samestep.storage.rollback_guard import remove_note
+
+from .test_replaced_coordinators import Launched, goes_on
+
+pytestmark = pytest.mark.slow
+
+
+class Moved(Launched):
+    """It begins by moving its seats to the hosts `seated`, and stopping."""
+
+    def __init__(self, folder, *, seated, **options):
+        super().__init__(folder, machine_timeout=60, **options)
+        self._seated = seated
+
+    def begin(self):
+        self.launch().status(lambda now: len(now.agents) == len(self.hosts) and now.committed_steps)
+        for place, host in enumerate(self._seated):
+            old, new = (f"{self.host(each)}:{29610 + place}" for each in (place + 1, host))
+            if old != new:
+                self._target.replace_coordinator(old, new)
+        self.seats(lambda seats: seats == self._seated)
+        self.before = self.status()
+        self.stop()
+        assert {self.code(host) for host in self.hosts} == {Exit.STOPPED}
+        return self
+
+    def resumes(self):
+        now = self.status(lambda now: len(now.agents) == len(self.hosts))
+        assert now.job == self.before.job and now.committed_steps >= self.before.committed_steps
+        goes_on(self)
+
+    def wipe(self, *hosts):
+        for host in hosts:
+            shutil.rmtree(self.folder / f"agent-{host}")
+
+
+def test_ledgers_follow_their_machines_to_the_first_addresses(make):
+    job = make(Moved, hosts=5, spares=3, seated=[1, 4, 5]).begin()
+    for one, other in (2, 4), (3, 5):
+        for old, new in (one, 0), (other, one), (0, other):
+            (job.folder / f"agent-{old}").rename(job.folder / f"agent-{new}")
+    for coordinator in job.before.coordinators:
+        remove_note(coordinator.address)
+    job.launch().ask_through([1, 2, 3])
+    job.resumes()
+
+
+def test_a_new_host_finds_the_seats(make):
+    job = make(Moved, hosts=4, spares=1, seated=[4, 2, 3]).begin()
+    job.hosts = [2, 3, 4, 5]
+    job.launch().resumes()
+
+
+def test_a_refused_start_keeps_the_seats(make):
+    job = make(Moved, hosts=5, spares=3, seated=[1, 4, 5]).begin()
+    job.launch(1, 2, 3, port=29620)
+    assert [job.code(host) for host in (1, 2, 3)] == [Exit.USAGE] * 3
+    job.launch().resumes()
+
+
+def test_a_new_first_host_that_comes_early_does_not_lock_the_job_out(make, tmp_path):
+    job = make(Moved, hosts=4, spares=1, seated=[4, 2, 3], checkpoint_dir=tmp_path / "shared")
+    job.begin().hosts[0] = 7
+    job.launch(7).logs("waits:", "agent-7")
+    job.launch(2, 3, 4).resumes()
+
+
+def test_the_shared_folder_stands_in_for_all_the_seats_disks(make, tmp_path):
+    job = make(Moved, hosts=4, spares=1, seated=[4, 2, 3], checkpoint_dir=tmp_path / "shared")
+    job.begin().wipe(2, 3, 4)
+    job.launch().resumes()
