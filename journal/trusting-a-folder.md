@@ -54,3 +54,11 @@ Only the third was built.
 
 **Limits.** The loop's source is matched by words, so two places with one name count as one. Numbers are restored anywhere, since any call may change an array in place.
 Iterators' places and sets' layouts are written into the interpreter's memory, and that code has not been tried on damaged input.
+
+## Numbers only
+
+Matching by words [let a stranger set any text](bugs/strangers-text-replaces-an-option.md), so from 0.6.0 data with no seal may hold only numbers. A dict's keys were the one hard choice:
+rows such as `{"step": n, "loss": x}` are the most usual carried data. A key is allowed if the loop spells it out, so the stranger writes no text, and only picks among the user's.
+
+`tests/state/test_damaged_loads.py` now damages trusted data at random. It showed raw errors of the decoder, and negative sizes in listings, which are now named as damage.
+Reading NumPy's generators showed that a saved index is not checked against their buffers, so `generators.py` checks it.

@@ -96,21 +96,17 @@ def test_a_replay_from_the_origin_needs_none_of_their_data(shell):
 
 
 SETTINGS = """
-import argparse, collections, dataclasses, string
+import argparse, collections, string
 out, hook, hooks, config = "mine", None, [], {"out": "mine", "rate": 1}
 args, report, shelf = argparse.Namespace(out="mine"), int, lambda: 0
 losses, best, means = [], None, collections.defaultdict(list)
 rng, draws = np.random.default_rng(0), 0
 
-def log(table, n): table[str(n)].append(n)
-
-@dataclasses.dataclass
-class Best:
-    path: str
+def log(table, n): table[n].append(n)
 """
 HABITS = """
-losses.append({"step": n, f"loss/{n}": np.float32(n)}); log(means, n)
-best, config["rate"], os.environ["PHASE"] = Best(f"best-{n}"), n, f"phase {n}"
+losses.append({"step": n, "loss": np.float32(n)}); log(means, n)
+best, config["rate"] = (n, state["w"].copy()), n
 draws += rng.integers(99)
 if n == 99: report = late = MARK = shelf
 """
@@ -136,7 +132,7 @@ def test_their_data_goes_only_where_my_loop_writes(shell):
 
 
 def test_ordinary_data_resumes_unasked_in_a_new_home(shell):
-    after = "print(losses, best, means, config, draws, os.environ['PHASE'])"
+    after = "print(losses, best, means, config, draws)"
     write(shell, before=SETTINGS, loop=HABITS, after=after)
     as_another_user(shell, *RUN, "--until", 8, "train.py", code=75)
     unbroken = shell.run("run", "--dir", "unbroken", "--coordinators", 1, "train.py")

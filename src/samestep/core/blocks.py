@@ -6,8 +6,10 @@ tensor has blocks of its own, which keep their names for as long as it does not 
 
 from collections.abc import Sequence
 from itertools import pairwise
+from typing import Annotated
 
 import numpy as np
+from msgspec import Meta
 from numpy.typing import NDArray
 from xxhash import xxh3_128
 
@@ -20,7 +22,7 @@ SHARES_BELOW = 1 << 20  # Neighbouring tensors that are smaller than this share 
 class Block(Record, frozen=True):
     """Names some bytes, wherever they are. Checkpoints store it."""
 
-    size: int
+    size: Annotated[int, Meta(ge=0, lt=1 << 40)]
     digest: bytes
 
 

@@ -6,10 +6,12 @@ from typing import Any
 
 import numpy as np
 
+from samestep.core.errors import DataError
 from samestep.device import cuda
 from samestep.state.tensors import imported_torch
 
 _BIT_GENERATORS = ("PCG64", "PCG64DXSM", "MT19937", "Philox", "SFC64")
+_MT19937_WORDS, _PHILOX_WORDS = 624, 4
 _TORCH_KINDS = {"cpu": "torch", "cuda": "cuda"}  # By the generator's type of device.
 
 
@@ -64,7 +66,7 @@ def with_state(kind: str, state: Any, current: Any) -> Any:
         generator.setstate(state)
     elif kind == "RandomState":
         generator = generator or np.random.RandomState()
-        generator.set_state(state)
+        generator.set_state(_within_bounds(state))
     elif kind in _TORCH_KINDS.values():
         if (torch := imported_torch()) is None or (kind == "cuda" and not cuda.is_present()):
             return state
@@ -77,5 +79,15 @@ def with_state(kind: str, state: Any, current: Any) -> Any:
         source: Any = generator.bit_generator
         if seeds and seeds["entropy"] is None:
             seeds = seeds | {"entropy": _system_entropy(128)}
-        source.__setstate__((bits, seeds and np.random.SeedSequence(**seeds)))
+        source.__setstate__((_within_bounds(bits), seeds and np.random.SeedSequence(**seeds)))
     return generator
+
+
+def _within_bounds(bits: dict[str, Any]) -> Any:
+    """NumPy would read its buffer at any index."""
+    if not (
+        0 <= bits["state"].get("pos", 0) <= _MT19937_WORDS
+        and 0 <= bits.get("buffer_pos", 0) <= _PHILOX_WORDS
+    ):
+        raise DataError("a saved random generator is damaged")
+    return bits

@@ -42,7 +42,7 @@ from samestep.state.outside.interpreter import IS_KNOWN, CannotSave
 from samestep.state.outside.judge import Judge
 from samestep.state.outside.kinds import is_a
 from samestep.state.outside.links import Links, as_text
-from samestep.state.outside.loop_words import words_of_loop
+from samestep.state.outside.loop_places import places_of_loop
 from samestep.state.outside.parts import running
 from samestep.state.outside.parts.base import Elements
 from samestep.state.outside.parts.held import NATIVE, find_held, is_held
@@ -326,8 +326,8 @@ class Carried:
                 modules.import_own(name)
         elif changes:
             finder = Finder(self._census, roots, saved)
-            words = words_of_loop(stack_of(roots).frames)
-            require_harmless(changes, finder, saved, words, self._links.is_link)
+            places = places_of_loop(stack_of(roots).frames)
+            require_harmless(changes, finder, saved, places, self._links.is_link)
         restore.prepare(changes, is_edited=is_edited)
         failed = [each for each in changes if each.name in restore.failed]
         restore.leave_out(_names(self._judge.caches_with(failed, changes)))

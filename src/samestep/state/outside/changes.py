@@ -63,6 +63,10 @@ class Change(msgspec.Struct, array_like=True):
     is_bodys: bool = False  # Whether the step function changes it.
     base: Base | None = None  # Version 0.5 wrote none.
 
+    def __post_init__(self) -> None:
+        if not self.path:
+            raise ValueError("a change has no path")
+
     @property
     def word(self) -> str:
         """The last variable, attribute or key by which the source reaches it."""

@@ -1,8 +1,8 @@
 """Gives a resumed program the data that its ranks carried when the checkpoint was written."""
 
 from collections import defaultdict
-from collections.abc import Callable, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from typing import Any, NamedTuple
 
 import msgspec
@@ -48,6 +48,15 @@ def is_load(data: bytes) -> bool:
     return bool(data) and data[: len(NOTHING_SINCE)] != NOTHING_SINCE
 
 
+@contextmanager
+def _decoding() -> Iterator[None]:
+    try:
+        yield
+    except (msgspec.DecodeError, ValueError, RecursionError) as error:
+        raise DataError(f"the checkpoint's carried data is damaged: {error}") from None
+
+
+@_decoding()
 def read_load(data: bytes) -> Load:
     if not is_load(data):
         return Load(int(data[len(NOTHING_SINCE) :] or 0), [], [], [])
@@ -108,6 +117,7 @@ def share_of(saved: Sequence[bytes | None], rank: int) -> Share | None:
     )
 
 
+@_decoding()
 def _since(data: bytes) -> int:
     if data and data[0] == VERSION:
         return msgspec.msgpack.decode(memoryview(data)[1:], type=_Head).since

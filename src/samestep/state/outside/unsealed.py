@@ -1,55 +1,39 @@
-"""Refuses carried data that may be a stranger's, if it could choose what the program runs.
+"""Carried data that may be a stranger's supplies only numbers, where the loop itself writes them.
 
-Numbers may go wherever the program has neither a text nor a function. Texts and objects may go only
-where the loop's own source writes. Functions go nowhere. Sealed data never comes here, so a
-needless refusal costs a job only in another home. See journal/trusting-a-folder.md.
+A place is judged by the path and the kind that this process has for it, and by nothing that the
+checkpoint says of it. Sealed data never comes here. See journal/trusting-a-folder.md.
 """
 
-from argparse import Namespace
-from collections import Counter, defaultdict
-from collections.abc import Callable, Collection
-from pathlib import PurePath
-from types import ModuleType, SimpleNamespace
-from typing import Any
-
-import numpy as np
+from collections import defaultdict
+from collections.abc import Callable
+from typing import Any, cast
 
 from samestep.core.carried import MOST_NAMED, listed
 from samestep.core.errors import UsageError
-from samestep.state.outside.census import Path
 from samestep.state.outside.changes import Change
-from samestep.state.outside.decoding import Decoder
-from samestep.state.outside.interpreter import CannotSave
-from samestep.state.outside.kinds import attributes_of, is_a, is_own_code
-from samestep.state.outside.loop_words import Words
-from samestep.state.outside.parts import containers, process
-from samestep.state.outside.parts.base import BASES, KEYS, Items
-from samestep.state.outside.parts.running import Gone
-from samestep.state.outside.plain import Node
+from samestep.state.outside.interpreter import ABSENT
+from samestep.state.outside.kinds import has_state_dict, is_a
+from samestep.state.outside.loop_places import ANY_KEY, VARIABLE, Places
+from samestep.state.outside.methods import library_words
+from samestep.state.outside.only_numbers import Numbers, holds_numbers
+from samestep.state.outside.parts import containers, iterators, objects, process, running
+from samestep.state.outside.parts.base import CONTENT, KEYS
 from samestep.state.outside.restoring import Finder
 from samestep.state.outside.saved import Saved
-from samestep.state.tensors import is_module
-
-_TEXTS = str, bytes, bytearray, PurePath
-_PLAIN_CLASSES = *BASES, int, float, defaultdict, Counter, SimpleNamespace, Namespace
-# The tags of `encoding.py` that make a value without opening a file or binding a call.
-_INERT = {"object", "record", "array", "tensor", "view", "jax", "buffer", "random", "token"}
-_INERT |= {"iter", "reversed", "blank"}
-_REFERENCES = "same", "first", "state", "member"
 
 
 def require_harmless(
     changes: list[Change],
     finder: Finder,
     saved: Saved,
-    words: Words,
+    places: Places,
     is_link: Callable[[Change], bool],
 ) -> None:
-    """Raises `UsageError`. It changes nothing of the program's."""
-    decoder, refused = _Wary(saved, finder.value_at, words.named), set()
+    """Raises `UsageError`. It builds nothing, and changes nothing of the program's."""
+    rule, refused = _Rule(finder, saved, places), set()
     for change in changes:
         try:
-            is_harmless = is_link(change) or _fits(change, decoder, finder, words.written)
+            is_harmless = is_link(change) or rule.allows(change)
         except Exception:  # What cannot be read here has not been shown to be harmless.
             is_harmless = False
         if not is_harmless:
@@ -63,61 +47,63 @@ def require_harmless(
         )
 
 
-def _fits(change: Change, decoder: "_Wary", finder: Finder, written: set[str]) -> bool:
-    key, decoder.has_only_numbers = change.key, True
-    decoder.decode(change.node, change.label)
-    try:
-        kind = type(finder.find(change.path)[1])
-    except Gone:
-        return True  # Nothing is set.
-    if kind is process.Process:
-        word = key if key.startswith("os.") else key.rpartition(".")[2]
-        return process.is_mode(key) or word in written
-    if kind is containers.Random or key == KEYS:
-        return True
-    if key.startswith("__"):
-        return False
-    if any(str(each).removeprefix("[") in written for each in (*change.path[1:], key)):
-        return True
-    try:
-        return decoder.has_only_numbers and not _has_text(finder.value_at((*change.path, key)))
-    except Gone:
-        return decoder.has_only_numbers and not key.startswith("[")  # A new key is a text.
+class _Rule:
+    def __init__(self, finder: Finder, saved: Saved, places: Places) -> None:
+        self._finder, self._saved, self._places = finder, saved, places
+        self._numbers = Numbers(places.spelled, finder.value_at, saved.by_name)
+
+    def allows(self, change: Change) -> bool:
+        (owner, kind, known), key, node = self._finder.find(change.path), change.key, change.node
+        if known is None:
+            return False
+        if type(kind) is process.Process:
+            is_assigned = tuple(key.split(".")[-2:]) in self._places.assigned
+            return (is_assigned or process.is_mode(key)) and type(node) in (bool, int, float)
+        if type(kind) is containers.Random:
+            return self._numbers.are_a_draw(node, change.label)
+        if key.startswith(running.FOR) and node == ["first", [*known.path, ".0"]]:
+            return type(kind) is running.Generator  # An expression has begun on its own source.
+        parts = kind.read(owner, self._saved).values
+        words = [str(x).removeprefix("[") for x in known.path[1:] if _is_word(x)]
+
+        def is_open(key: str) -> bool:
+            now = parts.get(key, ABSENT)
+            fits = holds_numbers(now) or iterators.is_iterator(now)
+            return fits and self._is_written(owner, type(kind), words, key, is_new=key not in parts)
+
+        if key == KEYS and key in parts:  # It only orders the keys that are there, or drops some.
+            tag, kept = node
+            is_plain = tag == "tuple" and all(type(each) is str for each in kept)
+            return is_plain and all(is_open(f"[{each}") for each in set(parts[KEYS]) - set(kept))
+        if key == CONTENT and not all(is_open(f"[{each}") for each in parts.get(KEYS, ())):
+            return False
+        is_dict = key == CONTENT and is_a(owner, dict)
+        are_numbers = self._numbers.are_all(node, change.label, is_dict=is_dict)
+        return is_open(key) and (are_numbers or node == ["absent"])
+
+    def _is_written(
+        self, owner: Any, kind: type, words: list[str], key: str, *, is_new: bool
+    ) -> bool:
+        """`words` are the variables, attributes and keys that lead to the owner."""
+        assigned, last = self._places.assigned, words[-1] if words else "(root)"
+        is_named = not words or last in self._places.named
+        if kind is objects.Cell:
+            return not is_new and (VARIABLE, last) in assigned
+        if kind in (running.Frame, objects.Globals) and _is_word(key):
+            return (VARIABLE, key) in assigned
+        if kind in (running.Frame, running.Generator):  # Its loops, or a generator's own variables.
+            return is_named
+        grows = (last, ANY_KEY) in assigned or (is_named and is_a(owner, defaultdict))
+        if not _is_word(key):  # What it holds, or how far it has come.
+            return key == CONTENT and grows if is_new else is_named
+        if key.startswith("["):
+            is_spelled = not is_new or key[1:] in self._places.spelled
+            return (last, key) in assigned or (grows and is_spelled)
+        if has_state_dict(type(owner)) and key in library_words(cast(Any, type(owner))):
+            return not is_new  # As a scheduler's own method counts its steps.
+        classes = (each.__name__ for each in type(owner).__mro__)
+        return any((each, key) in assigned for each in (last, *classes))
 
 
-def _has_text(value: Any) -> bool:
-    """Or a function or an object. `eval` would take an array of numbers in place of a text."""
-    if type(value) is Items or is_a(value, BASES):
-        return any(map(_has_text, (value if type(value) is Items else Items(value)).all()))
-    if is_a(value, np.ndarray):
-        return value.dtype.kind in "OSU"
-    return is_a(value, _TEXTS) or callable(value) or bool(attributes_of(value))
-
-
-class _Wary(Decoder):
-    """Raises `CannotSave` before it would make anything that runs code which the loop does not."""
-
-    def __init__(self, saved: Saved, find: Callable[[Path], Any], named: Collection[str]) -> None:
-        super().__init__(saved, find)
-        self._named, self.has_only_numbers = named, True
-
-    def _value(self, node: Node) -> Any:
-        value = super()._value(node)
-        if any(value is each for each in _PLAIN_CLASSES):
-            return value
-        if is_a(value, type):
-            if not (is_own_code(value) and value.__name__ in self._named):
-                raise CannotSave
-        elif is_a(value, ModuleType) or (callable(value) and not is_module(value)):
-            raise CannotSave
-        is_tagged = type(node) is list  # Then the items of a container have come through here.
-        if is_tagged and node[0] in _REFERENCES:
-            self.has_only_numbers = False
-        elif not (is_tagged and is_a(value, BASES)):
-            self.has_only_numbers &= not _has_text(value)
-        return value
-
-    def _new(self, node: Node, key: tuple[str, int]) -> Any:
-        if node[0] not in _INERT or node[:2] == ["blank", "file"]:
-            raise CannotSave
-        return super()._new(node, key)
+def _is_word(step: str | int) -> bool:
+    return type(step) is str and not step.startswith(("(", "."))

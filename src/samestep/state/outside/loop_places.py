@@ -1,0 +1,96 @@
+"""The places that the source of the program's loop writes, with the functions that it may call."""
+
+import ast
+import linecache
+import re
+import sys
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from types import FrameType
+from typing import NamedTuple
+
+from samestep.state.outside.kinds import attributes_of
+from samestep.system.own_code import is_own_file
+
+VARIABLE, ANY_KEY = "", "["
+_FILLING = {"clear", "pop", "popitem", "setdefault", "update"}
+_CALLING_BACK = "register_", "defaultdict"  # A pass may call what these were given before it.
+_CALLED_UNNAMED = re.compile(r"forward|compute_loss|on_\w+|__(call|iter|next|enter|exit)__")
+
+
+class Places(NamedTuple):
+    # `a.b = ` gives ("a", "b"), `a["b"] = ` gives ("a", "[b"), and `b = ` gives (VARIABLE, "b").
+    # A method's `self` has the name of its class.
+    assigned: set[tuple[str, str]]
+    named: set[str]  # Any call may fill or advance what it is given.
+    spelled: set[str]  # Its literal texts and keywords.
+
+
+def places_of_loop(frames: Sequence[FrameType]) -> Places:
+    """`frames` are the program's own, while its loop waits for a step."""
+    places, classes = Places(set(), set(), set()), dict[ast.AST, str]()
+    todo: list[ast.AST] = []
+    functions = defaultdict[str, list[ast.AST]](list)
+    for file, tree in _own_trees():
+        lines = [each.f_lineno for each in frames if each.f_globals.get("__file__") == file]
+        for node in ast.walk(tree):
+            if isinstance(node, ast.ClassDef):
+                classes |= dict.fromkeys(ast.walk(node), node.name)
+            elif isinstance(node, ast.For | ast.While | ast.FunctionDef):
+                is_running = any(node.lineno <= each <= (node.end_lineno or 0) for each in lines)
+                if not isinstance(node, ast.FunctionDef):
+                    todo += [node] * is_running
+                elif not is_running:
+                    (todo if _CALLED_UNNAMED.fullmatch(node.name) else functions[node.name]).append(
+                        node
+                    )
+            elif isinstance(node, ast.Call) and _word(node.func).startswith(_CALLING_BACK):
+                todo += node.args
+    for top in todo:
+        nodes = list(ast.walk(top))
+        shared = {x for n in nodes if isinstance(n, ast.Global | ast.Nonlocal) for x in n.names}
+        for node in nodes:
+            match node:
+                case ast.Name() | ast.Attribute() | ast.Subscript():
+                    places.named.add(_word(node))
+                    todo += functions.pop(_word(node), ())
+                case ast.Constant(value=str(text)) | ast.keyword(arg=str(text)):
+                    places.spelled.add(text)
+            for owner, key in _assigned_by(node):
+                if owner != VARIABLE or key in shared or not isinstance(top, ast.FunctionDef):
+                    places.assigned.add(
+                        (classes.get(node, owner) if owner == "self" else owner, key)
+                    )
+    return places
+
+
+def _own_trees() -> Iterator[tuple[str, ast.AST]]:
+    for module in map(attributes_of, list(sys.modules.values())):
+        if type(file := module.get("__file__")) is str and is_own_file(file):
+            with suppress(SyntaxError, ValueError):
+                yield file, ast.parse("".join(linecache.getlines(file, module)))
+
+
+def _assigned_by(node: ast.AST) -> Iterator[tuple[str, str]]:
+    match node:
+        case ast.Name(id=name, ctx=ast.Store() | ast.Del()):
+            yield VARIABLE, name
+        case ast.Attribute(value=owner, attr=name, ctx=ast.Store() | ast.Del()):
+            yield _word(owner), name
+        case ast.Subscript(value=owner, slice=key, ctx=ast.Store() | ast.Del()):
+            yield _word(owner), f"[{key.value!s}" if isinstance(key, ast.Constant) else ANY_KEY
+        case ast.Call(func=ast.Attribute(value=owner, attr=method)) if method in _FILLING:
+            yield _word(owner), ANY_KEY
+
+
+def _word(node: ast.AST) -> str:
+    """The last name or key that it spells out."""
+    match node:
+        case ast.Name(id=word) | ast.Attribute(attr=word):
+            return word
+        case ast.Subscript(slice=ast.Constant(value=str(key))):
+            return key
+        case ast.Subscript(value=owner):
+            return _word(owner)
+    return "(unnamed)"

@@ -1,0 +1,120 @@
+"""Whether a node of `encoding.py`, or a value, is numbers alone or in arrays and plain containers.
+
+Each form that is allowed is listed here, so a new kind of node is refused. Nothing is built.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable, Collection
+from typing import Any
+
+import numpy as np
+
+from samestep.state import generators
+from samestep.state.jax import values as jax
+from samestep.state.outside.census import Path
+from samestep.state.outside.interpreter import ABSENT
+from samestep.state.outside.kinds import attributes_of, is_a
+from samestep.state.outside.parts import containers, iterators
+from samestep.state.outside.parts.base import BASES, Elements, Items
+from samestep.state.outside.plain import Node, raw_dtype
+from samestep.state.safetensors_file import DTYPE_NAMES
+from samestep.state.tensors import is_tensor
+
+_SCALARS = type(None), bool, int, float, complex, range, slice
+_CONTAINERS = *BASES, defaultdict, Counter
+_CLASSES = [["named", each.__module__, each.__name__] for each in _CONTAINERS]
+_FACTORIES = [*_CLASSES, ["named", "builtins", "int"], ["named", "builtins", "float"]]
+_WRAPPERS = {each.__name__ for each in iterators.LAYOUTS}
+
+
+class Numbers:
+    """A dict may have the texts in `keys` as keys. A malformed node may raise anything."""
+
+    def __init__(
+        self, keys: Collection[str], find: Callable[[Path], Any], state: dict[str, Any]
+    ) -> None:
+        self._keys, self._find, self._state = keys, find, state
+        self._label, self._is_draw = "", False
+        self._may_repeat: dict[tuple[str, int], bool] = {}  # Each node that makes an object.
+
+    def are_all(self, node: Node, label: str, *, is_dict: bool = False) -> bool:
+        self._label = label
+        return self._fits(node, is_dict=is_dict)
+
+    def are_a_draw(self, node: Node, label: str) -> bool:
+        """A random generator's state has texts, which only its library gets."""
+        was, self._is_draw, self._label = self._is_draw, True, label
+        try:
+            return self._fits(node)
+        finally:
+            self._is_draw = was
+
+    def _fits(self, node: Node, *, is_dict: bool = False) -> bool:
+        match node:
+            case None | bool() | int() | float():
+                return True
+            case ["int" | "complex" | "range" | "timedelta" | "memory", *_]:
+                return True
+            case str():
+                return self._is_draw
+            case ["same", label, number]:
+                return self._may_repeat[label, number]
+            case ["scalar" | "elements", dtype, *_]:
+                return _is_numeric(raw_dtype(dtype))
+            case ["items" | "tuple" | "frozenset", [*items], *_]:
+                keys = len(items) // 2 if is_dict and node[0] == "items" else 0
+                return all(map(self._is_key, items[:keys])) and self._each(*items[keys:])
+            case ["first", [*path]]:
+                return holds_numbers(self._find(tuple(path)))
+            case ["state", name]:
+                return holds_numbers(self._state[name])
+            case ["new", number, *made] if (self._label, number) not in self._may_repeat:
+                self._may_repeat[self._label, number] = not self._is_draw
+                return self._makes_numbers(made)
+        return False
+
+    def _makes_numbers(self, node: Node) -> bool:
+        match node:
+            case ["object", kind, option, [*items], dict(attributes), *_] if kind in _CLASSES:
+                is_dict = issubclass(_CONTAINERS[_CLASSES.index(kind)], dict)
+                is_plain = not attributes and (option in _FACTORIES or self._fits(option))
+                return is_plain and self._fits(["items", items], is_dict=is_dict)
+            case ["array" | "jax", content, _]:
+                return self._fits(content)
+            case ["tensor", content, _, _, grad, attributes]:
+                return not attributes and self._each(content, grad)
+            case ["view", base, _, dtype, *_]:
+                return self._fits(base) and _is_numeric(raw_dtype(dtype))
+            case ["iter" | "reversed", source, index]:
+                return self._each(source, index)
+            case ["blank", str(name), None, {**parts}] if name in _WRAPPERS:
+                return self._each(*(x for x in parts.values() if x != ["absent"]))
+            case ["random", _, state]:
+                return self.are_a_draw(state, self._label)
+            case ["shared", _, *made]:
+                return self._makes_numbers(made)
+        return False
+
+    def _each(self, *nodes: Node) -> bool:
+        return all(map(self._fits, nodes))
+
+    def _is_key(self, node: Node) -> bool:
+        return (type(node) is str and node in self._keys) or self._fits(node)
+
+
+def holds_numbers(value: Any) -> bool:
+    """The keys of the program's own dict do not count."""
+    if type(value) is Items or (is_a(value, BASES) and not attributes_of(value)):
+        items = value if type(value) is Items else Items(value)
+        return all(map(holds_numbers, items.all()[-items.size :]))
+    if type(value) is Elements:
+        return holds_numbers(value.array)
+    if is_a(value, np.ndarray | np.generic):
+        return _is_numeric(value.dtype)
+    if value is ABSENT or type(value) in (*_SCALARS, containers.Drawn) or is_tensor(value):
+        return True
+    return bool(generators.kind_of(value)) or jax.is_array(value)
+
+
+def _is_numeric(dtype: np.dtype[Any]) -> bool:
+    return dtype.kind in "biufc" or dtype in DTYPE_NAMES

@@ -1,0 +1,115 @@
+"""With no seal, a checkpoint supplies only numbers, and only where the loop writes them."""
+
+import msgspec
+import pytest
+
+from samestep.core.errors import UsageError
+from samestep.state.outside.changes import Change
+from samestep.state.outside.restoring import read_load
+from tests.state.test_restored_data import Program
+
+SCRIPT = "<module> 1"
+
+
+@pytest.fixture
+def program(tmp_path):
+    return Program(tmp_path / "train.py", in_function=False)
+
+
+def unsealed(run, *more):
+    load = read_load(run.data[3])
+    load.changes, load.seal = [*load.changes, *more], b""
+    return [b"\1" + msgspec.msgpack.encode(load)]
+
+
+METER = """
+class Meter:
+    def __init__(self): self.total = 0
+    def update(self, value): self.total += value
+"""
+
+
+@pytest.mark.parametrize(
+    ("before", "inside"),
+    [
+        ("x = 0", "x += n; see(x)"),
+        ("x = []", "x.append(dict(step=n, loss=np.float32(n))); see(x)"),
+        ("x = None", "x = state['w'].copy() if n == 1 else x; see(x)"),
+        ("x = collections.defaultdict(list)", "x['loss'].append(n); see(x)"),
+        ("x = collections.Counter()", "x[n % 2] += 1; see(x)"),
+        ("x = {'out': 'mine', 'rate': 1}", "x['rate'] /= 2; see(x)"),
+        ("x = collections.deque(maxlen=2)", "x.append(n); see(x)"),
+        ("x = set()", "x.add(n); see(x)"),
+        ("x = np.zeros(9)", "x[n] = n; see(x)"),
+        ("x = np.random.default_rng(0)", "see(x.random())"),
+        ("x = random.Random(0)", "x = random.Random(x.random()); see(x.random())"),
+        ("x = itertools.cycle([1, 2, 3, 4])", "see(next(x))"),
+        ("x = iter(range(9))", "x = iter([*range(n, 99)]) if n == 1 else x; see(next(x))"),
+        ("x = (each * 2 for each in range(9))", "see(next(x))"),
+        (METER + "x = Meter()", "x.update(n); see(x.total)"),
+    ],
+)
+@pytest.mark.parametrize("in_function", [False, True])
+def test_the_loops_own_numbers_need_no_seal(tmp_path, in_function, before, inside):
+    program = Program(tmp_path / "train.py", in_function).write(before, inside)
+    unbroken = program.run()
+    resumed = program.run(unbroken, 3, saved=unsealed(unbroken))
+    assert (resumed.seen[8], resumed.carried.lost) == (unbroken.seen[8], {})
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        *("'text'", "b'text'", "['é']", "pathlib.Path('out')", "{str(n): 1}", "Meter()", "Meter"),
+        *("np.array(['text'])", "np.bytes_(b'text')", "bytearray(n)", "print", "names", "time"),
+        *("collections.defaultdict(print)", "types.SimpleNamespace()", "iter(names)"),
+    ],
+)
+def test_nothing_else_enters_even_where_the_loop_writes(program, value):
+    program.write(METER + "x, names = None, ['mine']", f"see(x); x = {value}")
+    with pytest.raises(UsageError, match="`x`"):
+        program.run(unbroken := program.run(), 3, saved=unsealed(unbroken))
+
+
+OPTIONS = """
+import os
+args = argparse.Namespace(sync="mine", total=1, wipe=False, hook=None)
+meter, x, limit, config, rng = Meter(), None, 1, {"out": "mine", "rate": 1}, random.Random(0)
+def closure(x="mine"): return lambda: x
+get, spare = closure(), []
+"""
+LIST = "object", ["named", "builtins", "list"], False
+DRAW = ["new", 1, "random", "Random", ["new", 0, *LIST, ["text"], {}]]
+
+
+@pytest.mark.parametrize(
+    ("path", "key", "node"),
+    [
+        (("meter", "(class)", "update", "(globals)", "args"), "sync", "text"),
+        (("args",), "sync", 1),
+        (("args",), "wipe", True),
+        (("args",), "hook", 1),
+        (("args",), "total", 2),  # The loop writes another object's attribute of that name.
+        ((), "limit", 2),
+        (("spare",), "(content)", ["items", [1]]),
+        (("get", "x"), "(keys)", ["tuple", ["text"]]),
+        (("get", "x"), "x", 1),
+        (("get", "x"), "(value)", 1),
+        (("config",), "(keys)", ["tuple", ["rate"]]),
+        (("config",), "(content)", ["items", []]),
+        (("config",), "[new", 1),
+        ((), "x", ["named", "os", "environ"]),
+        ((), "x", ["first", [SCRIPT, "args", "sync"]]),
+        ((), "x", ["address", 1]),
+        ((), "x", ["tuple", [DRAW, ["same", "LABEL", 0]]]),
+        ((), "x", ["tuple", [["new", 0, *LIST, [], {}], DRAW, ["same", "LABEL", 0]]]),
+    ],
+)
+def test_a_planted_change_is_refused_by_name(program, path, key, node):
+    inside = "meter.update(n); see(x, args, limit, get()); x = config['rate'] = n"
+    unbroken = program.write(METER + OPTIONS, inside).run()
+    change = Change("planted", (SCRIPT, *path), key, node, is_quiet=True)
+    if "LABEL" in str(node):
+        node[1][-1][1] = change.label
+    with pytest.raises(UsageError, match="would set `planted`, outside"):
+        program.run(unbroken, 3, saved=unsealed(unbroken, change))
