@@ -52,7 +52,9 @@ def is_load(data: bytes) -> bool:
 def _decoding() -> Iterator[None]:
     try:
         yield
-    except (msgspec.DecodeError, ValueError, RecursionError) as error:
+    except DataError:
+        raise
+    except Exception as error:
         raise DataError(f"the checkpoint's carried data is damaged: {error}") from None
 
 
@@ -220,7 +222,8 @@ class Restore:
             if known and not change.is_quiet:
                 known.carried.add(change.key)
         for decoder in self._decoders:
-            decoder.finish()
+            with _decoding():
+                decoder.finish()
         for each, state in zip(randoms, states, strict=True):
             containers.Random().put(each, CONTENT, state)
 
