@@ -87,7 +87,7 @@ def is_named(loop, data):
     return (
         loop == "warm-up"
         or (loop == "groupby" and data in ("sums", "meter", "new meter"))
-        or data in ("scaled count", "steps left", "closure", "lazy database", "lazy lock")
+        or data in ("scaled count", "steps left", "lazy database", "lazy lock")
     )
 
 

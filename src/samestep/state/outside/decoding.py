@@ -11,7 +11,7 @@ from collections import defaultdict, deque
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
-from types import MethodType
+from types import CellType, MethodType
 from typing import Any
 
 import numpy as np
@@ -20,8 +20,9 @@ from numpy.lib.array_utils import byte_bounds
 from samestep.device.arrays import memory_at
 from samestep.state import generators
 from samestep.state.jax import values as jax
+from samestep.state.outside import functions
 from samestep.state.outside.census import Path
-from samestep.state.outside.encoding import NATIVE_BASES, loaded, native_base
+from samestep.state.outside.encoding import FUNCTION_FIELDS, NATIVE_BASES, loaded, native_base
 from samestep.state.outside.interpreter import CannotSave
 from samestep.state.outside.parts import QUEUES, iterators, kind_of
 from samestep.state.outside.parts.base import PLACE, Items, Members
@@ -49,7 +50,7 @@ class Decoder:
         return self._value(node)
 
     def finish(self) -> None:
-        """Moves the new iterators, whose sources had yet to be filled."""
+        """Moves the new iterators, whose sources had yet to be filled, and fills the new cells."""
         for move in self._moves:
             move()
 
@@ -131,6 +132,11 @@ class Decoder:
                 return generators.with_state(kind, self._value(state), None)
             case ["token", fields]:
                 return loaded("tokenizers", "AddedToken")(**self._value(fields))
+            case ["cell", name]:
+                return CellType() if name is None else functions.running_cells()[name]
+            case ["function", module, digest, cells, *rest]:
+                self._built[key] = functions.function_from(module, digest, map(self._value, cells))
+                return self._function(self._built[key], *rest)
             case ["method", parts]:
                 return MethodType(*self._value(parts))
             case ["partial", parts]:
@@ -153,6 +159,17 @@ class Decoder:
             if digest(found := self._find(path)) == digest(copy):
                 return found
         return copy
+
+    def _function(self, value: Any, held: Any, fields: Node, attributes: Any) -> Any:
+        cells = dict(zip(value.__code__.co_freevars, value.__closure__ or (), strict=True))
+        for name, item in zip(held, map(self._value, held.values()), strict=True):
+            if name in cells:
+                self._moves.append(partial(setattr, cells[name], "cell_contents", item))
+            else:
+                self._moves.append(partial(value.__globals__.__setitem__, name, item))
+        for name, item in zip(FUNCTION_FIELDS, self._value(fields), strict=True):
+            setattr(value, name, item)
+        return self._with(value, attributes)
 
     def _with(self, value: Any, attributes: dict[str, Node]) -> Any:
         for name, node in attributes.items():

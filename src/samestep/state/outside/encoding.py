@@ -4,6 +4,7 @@ What the program had when its loop began is written as its path, and what lies i
 name there. Any other value is written out once, and after that as a reference to that place.
 """
 
+import gc
 import io
 import sys
 from array import ArrayType
@@ -12,7 +13,7 @@ from collections.abc import Callable, Collection
 from enum import Enum
 from functools import partial
 from mmap import mmap
-from types import GeneratorType, MethodType, ModuleType, SimpleNamespace
+from types import CellType, FunctionType, GeneratorType, MethodType, ModuleType, SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -21,6 +22,7 @@ from numpy.lib.array_utils import byte_bounds
 from samestep.device import arrays
 from samestep.state import generators
 from samestep.state.jax import values as jax
+from samestep.state.outside import functions
 from samestep.state.outside.census import Census, Path
 from samestep.state.outside.interpreter import CannotSave
 from samestep.state.outside.kinds import attributes_of, is_a, is_own_code, is_scratch
@@ -42,6 +44,7 @@ from samestep.state.outside.samples import Sampler
 from samestep.state.tensors import imported_torch
 
 NATIVE_BASES: tuple[Any, ...] = defaultdict, *BASES, SimpleNamespace, object
+FUNCTION_FIELDS = "__name__", "__qualname__", "__defaults__", "__kwdefaults__"
 _PIECE_BYTES = 1 << 30  # msgpack holds less than 4 GiB in one piece.
 _IMMUTABLE_TYPE, _HEAP_TYPE = 1 << 8, 1 << 9
 _LEAST_ADDRESS = 1 << 40  # A count could equal a smaller one by chance.
@@ -97,6 +100,7 @@ class Encoder:
         self._census, self._in_bulk, self._is_for_digest = census, in_bulk, is_for_digest
         self._sampler, self._saved, self._modules = sampler, sampler.saved, modules
         self._whole = whole
+        self._cells: dict[int, str | None] = {}  # Of the function at hand. See `running_cells`.
         self._written: dict[int, tuple[Node, Any]] = {}  # It holds the values, so no id is reused.
 
     def encode(self, value: Any, label: str, path_of: Callable[[Any], Path | None]) -> Node:
@@ -199,6 +203,10 @@ class Encoder:
             return ["token", self._node(value.__getstate__())]
         if kind is MethodType:
             return ["method", self._node((value.__func__, value.__self__))]
+        if kind is FunctionType and is_own_code(value):
+            return self._function(value)
+        if kind is CellType and id(value) in self._cells:
+            return ["cell", self._cells[id(value)]]
         if kind is partial:
             return ["partial", self._node((value.func, value.args, value.keywords))]
         if kind is iterators.RANGE:
@@ -219,6 +227,26 @@ class Encoder:
             is_step = name == STEP and self._is_for_digest  # Each rank has its own metrics.
             return ["made", name, self._node(arguments[:1] if is_step else arguments)]
         return self._object(value)
+
+    def _function(self, value: FunctionType) -> list[Node]:
+        """Its cells are made empty, and are filled last, since one may hold the function."""
+        code, module = value.__code__, value.__globals__["__name__"]
+        cells = dict(zip(code.co_freevars, value.__closure__ or (), strict=True))
+        running = {id(x): key for key, x in functions.running_cells().items()} if cells else {}
+        unwritten = [x for x in cells.values() if not (self._path_of(x) or id(x) in self._written)]
+        new = set(map(id, unwritten)) - running.keys()
+        if module not in self._modules or (new and new & functions.paused_cells(self._census)):
+            raise CannotSave
+        self._cells = {id(each): running.get(id(each)) for each in unwritten}
+        head = [module, functions.digest_of_code(code), [*map(self._node, cells.values())]]
+        self._cells = {}
+        unsaved = functions.temporaries_in(value, self._census)
+        held = {name: x for name, x in value.__globals__.items() if name in unsaved - cells.keys()}
+        for name, cell in cells.items():
+            if id(cell) in new or name in unsaved:
+                held.update(zip([name], gc.get_referents(cell), strict=False))
+        fields = tuple(getattr(value, name) for name in FUNCTION_FIELDS)
+        return ["function", *head, self._pairs(held), self._node(fields), self._pairs(vars(value))]
 
     def _blank(self, value: Any) -> list[Node]:
         """How to make one like it, which is then given its parts."""

@@ -192,6 +192,11 @@ def instruction_at(code: CodeType, offset: int) -> dis.Instruction:
     return _listing(code)[place_at(code, offset)]
 
 
+def is_dropped(code: CodeType, offset: int) -> bool:
+    """Whether nothing takes the running instruction's result."""
+    return _listing(code)[place_at(code, offset) + 1].opname == "POP_TOP"
+
+
 def result_depth(code: CodeType, offset: int) -> int:
     """Where the running instruction's own values begin on the stack."""
     each = instruction_at(code, offset)

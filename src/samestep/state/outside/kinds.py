@@ -7,10 +7,12 @@ from contextlib import suppress
 from functools import lru_cache
 from inspect import getattr_static
 from itertools import chain, compress, starmap
-from types import FunctionType, MemberDescriptorType, ModuleType
+from types import FunctionType, GetSetDescriptorType, MemberDescriptorType, ModuleType
 from typing import Any
 
 from samestep.system.own_code import is_own, is_own_file
+
+_GETTERS = GetSetDescriptorType, MemberDescriptorType
 
 
 def is_a(value: Any, kinds: Any) -> bool:
@@ -48,10 +50,14 @@ def is_own_code(value: Any) -> bool:
 
 def attributes_of(value: Any) -> dict[str, Any]:
     """What the object itself holds, in its `__dict__` or its slots."""
-    try:
-        found: dict[str, Any] = object.__getattribute__(value, "__dict__")
-    except AttributeError:
-        found = {}
+    found: dict[str, Any] = {}
+    # A proxy's class may put a property in its place.
+    for base in type(value).__mro__:
+        getter: Any = vars(base).get("__dict__")
+        if type(getter) in _GETTERS:
+            with suppress(AttributeError, TypeError):
+                found = getter.__get__(value)
+            break
     for base in type(value).__mro__:
         for name, slot in vars(base).items() if "__slots__" in vars(base) else ():
             with suppress(AttributeError):

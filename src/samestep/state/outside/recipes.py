@@ -6,23 +6,17 @@ A recipe runs only its own code here, and imports only the library that it names
 import builtins
 import logging
 import re
-import sys
 import threading
 import weakref
 from collections.abc import Callable
 from concurrent.futures import Future
 from importlib import import_module
-from types import CodeType, FunctionType, SimpleNamespace
+from types import SimpleNamespace
 from typing import Any
 
-from xxhash import xxh3_64_intdigest
-
-from samestep.state.outside.frames import running_frames
 from samestep.state.outside.interpreter import CannotSave
-from samestep.state.outside.kinds import is_a, is_of, is_own_code, living
+from samestep.state.outside.kinds import is_a, is_of
 from samestep.state.outside.parts import tables
-from samestep.state.outside.parts.process import codes_in
-from samestep.system.own_code import is_own
 
 STEP = "step"
 
@@ -51,13 +45,6 @@ def recipe_of(value: Any) -> tuple[str, tuple[Any, ...]] | None:
         return "reference", (value(),)
     if is_a(value, Exception) and vars(builtins).get(kind.__name__) is kind and not vars(value):
         return "error", (kind.__name__, *value.__reduce__()[1])
-    if kind is FunctionType and value.__name__ == "<lambda>" and is_own_code(value):
-        has_more = value.__closure__ or value.__kwdefaults__ or vars(value)
-        return (
-            None
-            if has_more
-            else ("lambda", (value.__module__, _digest(value.__code__), value.__defaults__))
-        )
     if kind is Future and value.done() and not (value.cancelled() or value.exception()):
         return "future", (value.result(),)
     if kind in (logging.Logger, logging.RootLogger):
@@ -69,29 +56,6 @@ def recipe_of(value: Any) -> tuple[str, tuple[Any, ...]] | None:
         if kind is threading.Thread and value.ident and not (value.daemon and value.is_alive())
         else None
     )
-
-
-def _digest(code: CodeType) -> int:
-    """It does not depend on where the code stands in its file."""
-    constants = [_digest(x) if type(x) is CodeType else x for x in code.co_consts]
-    return xxh3_64_intdigest(
-        ascii((code.co_code, constants, code.co_names, code.co_varnames)).encode()
-    )
-
-
-def _lambda(module: str, digest: int, defaults: Any) -> Any:
-    """Its code must be one that the program has."""
-    homes = [(each.f_code, each.f_globals) for each in running_frames()]
-    held = [x for _, names in homes[:] for x in names.values()]
-    held += vars(sys.modules[module]).values() if module in sys.modules else ()
-    held += [x for each in held if is_a(each, type) for x in vars(each).values()]
-    held += living(lambda kind: kind is FunctionType)
-    homes += ((x.__code__, x.__globals__) for x in held if type(x) is FunctionType)
-    for outer, names in homes:
-        for code in codes_in(outer) if names.get("__name__") == module and is_own(outer) else ():
-            if code.co_name == "<lambda>" and _digest(code) == digest:
-                return FunctionType(code, names, None, defaults)
-    raise CannotSave
 
 
 def _with_pandas(make: Callable[..., Any]) -> Callable[..., Any]:
@@ -144,7 +108,6 @@ MAKERS: dict[str, Callable[..., Any]] = {
     "pattern": re.compile,
     "reference": weakref.ref,
     "error": _error,
-    "lambda": _lambda,
     "future": _future,
     "logger": logging.getLogger,
     "bar": _bar,

@@ -76,13 +76,14 @@ class FirstStep:
     def joined(self) -> set[tuple[str, str]]:
         """Each word that is computed from it, with each other that arithmetic joins to that."""
         firsts, found = self._spread(_operands), set[tuple[str, str]]()
+        totals = set[str]()  # A count of all steps, less the first, gives this process's.
         for node in (each for each in self._nodes if type(each) is ast.BinOp):
             left, right = _operands(node.left), _operands(node.right)
-            # A count of all steps, less the first, gives this process's.
             is_since = type(node.op) is ast.Sub and _word(node.right) in firsts
+            totals.update([_word(node.left)] if is_since else [])
             found.update(product(left & firsts, right - firsts))
             found.update(() if is_since else product(right & firsts, left - firsts))
-        return found
+        return {pair for pair in found if pair[1] not in totals}
 
     def may_reach(self, function: str) -> bool:
         """Whether it may go into a call of this function."""

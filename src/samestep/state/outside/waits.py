@@ -3,11 +3,13 @@
 If the saver waited elsewhere, the new process would run other code with its data.
 """
 
+import ast
+import dis
 import linecache
 import math
 from collections import deque
 from collections.abc import Sequence
-from functools import reduce
+from functools import cache, reduce
 from inspect import CO_GENERATOR
 from itertools import chain, groupby, pairwise
 from types import CodeType, FrameType
@@ -15,9 +17,16 @@ from types import CodeType, FrameType
 import numpy as np
 
 from samestep.core.entries import digest_of
-from samestep.state.outside.frames import instruction_at, names_between, open_loops, result_depth
+from samestep.state.outside.frames import (
+    instruction_at,
+    is_dropped,
+    names_between,
+    open_loops,
+    result_depth,
+)
 from samestep.state.outside.parts.iterators import wrapped_by
 from samestep.state.outside.parts.running import iterator_of, on_stack
+from samestep.state.outside.relative import scopes_in
 from samestep.system.own_code import is_own
 
 Waits = Sequence[tuple[CodeType, int]]  # Each running function of the program's, with its offset.
@@ -31,9 +40,33 @@ def waits_of(frames: Sequence[FrameType]) -> Waits:
 
 def is_same(first: Waits, now: Waits) -> bool:
     """Python has two copies of a `while`'s test, at one position in the source."""
-    return [(x[0], instruction_at(*x).positions) for x in first] == [
-        (x[0], instruction_at(*x).positions) for x in now
-    ]
+    return [(x[0], _place(*x)) for x in first] == [(x[0], _place(*x)) for x in now]
+
+
+def _place(code: CodeType, offset: int) -> object:
+    at = instruction_at(code, offset).positions
+    return _twins("".join(linecache.getlines(code.co_filename))).get(at, at)
+
+
+@cache
+def _twins(source: str) -> dict[object, object]:
+    """A `while` may end with the statement that stands before it. The same follows on both.
+
+    This has the positions in the last, each with its twin in the first.
+    """
+    found: dict[object, object] = {}
+    nodes = ast.walk(scopes_in(source)[0]) if "while" in source else ()
+    for block in (x for node in nodes for _, x in ast.iter_fields(node) if type(x) is list):
+        for first, loop in pairwise(block):
+            is_plain = type(loop) is ast.While and not hasattr(first, "body")
+            if is_plain and ast.dump(first) == ast.dump(loop.body[-1]):
+                found.update(zip(_positions(loop.body[-1]), _positions(first), strict=True))
+    return found
+
+
+def _positions(statement: ast.stmt) -> list[dis.Positions]:
+    calls = (each for each in ast.walk(statement) if type(each) is ast.Call)
+    return [dis.Positions(x.lineno, x.end_lineno, x.col_offset, x.end_col_offset) for x in calls]
 
 
 def mark_of(waits: Waits) -> int:
@@ -74,7 +107,9 @@ def is_gathered_unseen(frames: Sequence[FrameType]) -> bool:
             yields = is_own(called.f_code) and called.f_code.co_flags & CO_GENERATOR
             if yields and not code.co_flags & CO_GENERATOR and code.co_name != "__next__":
                 return True
-        elif instruction_at(code, offset).opname.startswith("CALL"):
+        elif instruction_at(code, offset).opname.startswith("CALL") and not is_dropped(
+            code, offset
+        ):
             depth = result_depth(code, offset)
             # They may be stale, so they are only compared.
             addresses = {on_stack(caller, at).number for at in (depth, depth + 1)}

@@ -19,6 +19,8 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from samestep.state.outside.effects.libraries import (
+    GIVE_HANDLES,
+    UNDOES,
     is_harmless,
     may_be_assigned,
     only_computes,
@@ -50,7 +52,6 @@ class Own(NamedTuple):
 
 Meaning = Library | Own | ast.AST  # The last is a function of the program's.
 _DATA = Own(None)
-_OPEN = "os.open", "posix.open"
 
 
 class Calls:
@@ -74,7 +75,7 @@ class Calls:
     ) -> tuple[str, set[str]]:
         """What in this code may leave something unseen, and the words that it assigns."""
         seen, found, assigned = set(code), set[str](), set[str]()
-        todo = list(seen)
+        todo, setting_up = list(seen), dict[ast.AST, ast.expr]()
         for node in (x for each in todo for x in self._loop.walk(each)):
             if type(getattr(node, "ctx", None)) is ast.Store:
                 assigned.add(self._source.target(node)[1])
@@ -85,16 +86,32 @@ class Calls:
                 if isinstance(meaning, ast.AST):
                     todo += {meaning} - seen
                     seen.add(meaning)
-                elif (
-                    type(meaning) is Library
-                    and meaning.name in _OPEN
-                    and type(self._source.parents[node]) is ast.Assign
-                ):
-                    found.add(f"{ast.unparse(called)}()")  # A new process lacks that descriptor.
+                elif sets_up(meaning.name if type(meaning) is Library else "", last_word(called)):
+                    setting_up[node] = called
                 elif not _is_seen(meaning, called, is_used=is_used) or self._is_in_memory(meaning):
                     is_sent = isinstance(meaning, Library) and meaning.name in outlets
                     found.update(() if is_sent else [f"{ast.unparse(called)}()"])
-        return min(found, default=""), assigned
+        walked = {x for each in todo for x in self._loop.walk(each)} if setting_up else set()
+        lasting = (x for call, x in setting_up.items() if self._lasts(call, last_word(x), walked))
+        return min(found | {f"{ast.unparse(x)}()" for x in lasting}, default=""), assigned
+
+    def _lasts(self, call: ast.AST, word: str, code: set[ast.AST]) -> bool:
+        """Whether what this call sets up may be needed beyond the code that has it."""
+        source, parent = self._source, self._source.parents[call]
+        if word in GIVE_HANDLES:
+            if type(parent) is not ast.Assign or type(name := parent.targets[0]) is not ast.Name:
+                return type(parent) is not ast.Expr and not _is_given_to(parent, "fdopen", "open")
+            place = source.place_of(name)
+            uses = (x for x in source.mentions[name.id] if source.place_of(x) == place)
+            takers = {source.parents[x] for x in uses if x is not name}
+            return not all(
+                x in code and type(x) is ast.Call and not _is_given_to(x, "append", "add")
+                for x in takers
+            )
+        beside = (x for x in code if type(x) is ast.Call and last_word(x.func) == UNDOES.get(word))
+        later = (x for x in beside if _start(x) > _start(call))
+        is_undone = source.scope_of(call) in map(source.scope_of, later)
+        return not (is_undone or type(parent) is ast.withitem)
 
     def _is_in_memory(self, meaning: Meaning | None) -> bool:
         """What is written to such a database is no output."""
@@ -295,9 +312,15 @@ class Calls:
         return wrapped or [Library(f"{kind.__module__}.{kind.__name__}")]
 
 
+def _start(node: Any) -> tuple[int, int]:
+    return node.lineno, node.col_offset
+
+
+def _is_given_to(parent: ast.AST, *words: str) -> bool:
+    return type(parent) is ast.Call and last_word(parent.func) in words
+
+
 def _is_seen(meaning: Library | Own | None, called: ast.expr, *, is_used: bool) -> bool:
-    if sets_up(meaning.name if isinstance(meaning, Library) else "", last_word(called)):
-        return False
     if meaning is not None:
         return isinstance(meaning, Own) or is_harmless(meaning.name, is_used=is_used)
     # Nothing shows whose method it is, as with an argument that a library gives to a callback.

@@ -59,6 +59,10 @@ _SENDS = re.compile(
 )
 _MAY_GIVE_BACK = "concurrent", "sqlite3", "threading"
 _RUNS_ANYTHING = "cffi", "cffi_backend", "eval", "exec", "import__"
+# Of the calls that set something up, these return a number that stands for it,
+GIVE_HANDLES = "open", "add_task"
+# and these have a call that takes it down again.
+UNDOES = {"addHandler": "removeHandler", "init": "finish", "start_run": "end_run"}
 
 
 def is_harmless(name: str, *, is_used: bool) -> bool:
@@ -75,7 +79,7 @@ def sets_up(name: str, word: str) -> bool:
     """Whether later passes need what this call leaves in the process, if only for their output."""
     lasting = "__enter__", "enter_context", "addHandler", "basicConfig", "add_task"
     is_a_run = (package_of(name), word) in (("wandb", "init"), ("mlflow", "start_run"))
-    return word in lasting or is_a_run
+    return word in lasting or is_a_run or name in ("os.open", "posix.open")
 
 
 def package_of(name: str) -> str:
