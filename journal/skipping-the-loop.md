@@ -17,9 +17,9 @@ Plain `python` finishes its job and replaces itself. Reading `job.first_step` or
 **How it finds out.** `sites.py` follows the loop by name, from `map_reduce`, `steps`, `train` and `backward` to each `for` and `next`. `watch.py` traces the frames that led to `join`, and the program's functions that
 have such a place or an exit. It acts at the first instruction from which no jump, handler or caller leads to one. Any doubt makes it say nothing, and the skip is then found where the job's `with` ends.
 So this reader of source chooses no state: it only brings forward what would happen at the end. Its mistake would be an exit 2 or a needless start.
-That takes a program which passes one loop by, and reaches another through `getattr` or an installed library.
-An independent test showed that one loop was enough: `model.train()` passed for the call of a method `train`, which `getattr` then chose. So a method is not followed if the program computes
-the name of an attribute, and the watch ends once a call has turned out to be a namesake's.
+That takes a program which passes one loop by, and reaches another through an installed library that finds it by a text.
+At first the reader gave up on a function that was decorated, stored or chosen by `getattr`. It now follows such a value through variables, attributes, containers, arguments and results,
+and counts each call that may get it as a way to the loop. It gives up only if a library may keep the value for later.
 
 | Option | Why not |
 | --- | --- |
@@ -29,7 +29,7 @@ the name of an attribute, and the watch ends once a call has turned out to be a 
 | Refuse a write before the loop | The manual opens its log there |
 | Record in the ledger where the loop was | A guard is often added by an edit, and jobs of 0.4.0 have no record |
 
-None of those was built. Nothing was timed. A restarted worker parses the files that name the loop, up to 1 MiB, and traces at most 50,000 events.
+None of those was built. Nothing was timed. A restarted worker parses the files that name the loop, up to 4 MiB, and traces at most a million events.
 
 ## Why some skips can be refused only afterwards
 

@@ -7,7 +7,7 @@ Version 0.5 restored what it could of a program's carried data, and excused the 
 | Version 0.5 | 140 | 0 | 24 | 76 |
 | Refuse all doubt, as a trial | 70 | 149 | 14 | 7 |
 | A whole restore, as a trial | 123 | 108 | 0 | 9 |
-| A whole restore with a wider encoder, which was chosen | 168 | 72 | 0 | 0 |
+| A whole restore with a wider encoder, which was chosen | 177 | 63 | 0 | 0 |
 
 The first three rows are a review's, on its grid of 240 programs. The last is `tests/state/test_carried_grid.py`, which has the same shapes with 9 steps for 12. Version 0.5 fails 118 of those tests.
 

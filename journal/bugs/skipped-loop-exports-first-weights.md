@@ -16,10 +16,18 @@ A first fix loaded the last state at a read of `job.first_step`. It missed a ski
 
 ## An independent attempt to refute that
 
-**Verdict: the argument stands for an export above the choice. It does not cover a plain guard that the reader gives up on, so that is a known issue.**
+**Verdict: the argument stands for an export above the choice. It did not cover a plain guard that the reader gave up on.**
 
 Six programs had `if not os.path.exists(export): fit(job)`, with the export below. Each was finished, and then run again with a new argument. All exited 2, and two had by then written the first weights over the export.
 In one, `fit` had a decorator. In the other it was a method, and an unrelated line had `getattr(np, name)`, as a script has that chooses its optimizer by name. `load_state` still gives the last weights.
 
-Both show their choice in the source. That `getattr` has run before `join`, on a library's module, so it cannot lead to the loop. Counting only those that can still run was not tried.
-`tests/open/test_hidden_skips.py` has the second program as an expected failure, beside one without that line.
+A later independent test did the same with `tasks["fit"](job)`.
+
+**Fix.** `sites.py` follows the loop and its functions as values, where it gave up before. `getattr` counts only on an object, class or module that may have such a function.
+The watch no longer ends at a namesake's call, such as `model.train()`.
+
+**Cost.** A restarted worker parses up to 4 MiB for 1, and traces up to a million events for 50,000. Neither was timed.
+
+**What is left.** A loop that a library starts, as a thread or a base class does, and an export above a line that could lead to the loop.
+
+**Tests.** `tests/interface/test_hidden_skips.py`, and `GUARDED` in `tests/worker/test_skip_watch.py`.

@@ -72,6 +72,9 @@ NAMED = {
         *("_ in [0]", HELD),
     ),
     "a list that is kept": (GATHERED, "", "see(list(n for n in steps))", "_ in [0]", HELD),
+    "a count behind a dropped list": (
+        *(GATHERED, "", "list(map(see, enumerate(steps)))", "_ in [0]", HELD),
+    ),
     "a count from this start": (
         *(BESIDE_FIRST, "k = 0", "k += 1; see(k / (n + 1 - start))"),
         *("n in job.steps()", "start = job.first_step"),

@@ -599,7 +599,15 @@ UNSAVED = {
     ),
     "what a count says is there": ("k = 0", "if not k: x = threading.Lock()\nk += 1; x.locked()"),
     "a seed that has spawned": ("x = np.random.SeedSequence(0)", "x.spawn(1)"),
-    "another closure": ("def f(k): return lambda: k\nx = f(1)", "x()\nif n == 1: x = f(2)"),
+    "a closure with a lock": (
+        "def f(k): return lambda: k\nx = f(1)",
+        "x()\nif n == 1: x = f(threading.Lock())",
+    ),
+    "a closure of a generator's variable": (
+        "def f():\n  for k in range(9): yield lambda: k\ny, x = f(), None",
+        "x = x or next(y)",
+    ),
+    "a class that a pass defines": ("x = None", "if not x:\n  class x: pass"),
     "a number of the program's class": ("class N(int): pass\nx = 0", "x = N(x + 1)"),
 }
 

@@ -28,6 +28,47 @@ SEEN = {
     "a generator": ("def g(): yield from job.steps(0)", "if not done:\n  for _ in g(): pass"),
     "a maker": ("def g(): return job.steps(0)", "if not done:\n  for _ in g(): pass"),
 }
+METHODS = f"class T:\n def fit(self):\n  {LOOP}\n def report(self): export()\n"
+TIMED = "def timed(f):\n  def inner(*a): return f(*a)\n  return inner\n"
+REGISTER = "ways = {}\ndef add(k):\n  def keep(f): ways[k] = f; return f\n  return keep\n"
+GUARDED = {
+    "a table": (FIT + "ways = {'a': fit}", "ways['a'](job)"),
+    "a table's method": (FIT + "ways = dict(a=fit)", "ways.get('a')(job)"),
+    "a registry": (REGISTER + "@add('a')\n" + FIT, "ways['a'](job)"),
+    "a library's decorator": ("import functools\n@functools.singledispatch\n" + FIT, "fit(job)"),
+    "a partial": (FIT + "import functools\nf = functools.partial(fit)", "f(job)"),
+    "a lambda": (FIT + "f = lambda x: fit(x)", "f(job)"),
+    "an argument": (FIT + "def retry(f, x): return f(x)", "retry(fit, job)"),
+    "a field": (FIT + "import types\nx = types.SimpleNamespace(go=fit)", "x.go(job)"),
+    "a constructor": (f"class T:\n def __init__(self):\n  {LOOP}", "T()"),
+    "an object that is called": (f"class T:\n def __call__(self):\n  {LOOP}\nt = T()", "t()"),
+    "a loop in an attribute": (
+        "class T:\n def __init__(self, x): self.x = x\n def go(self):\n  for _ in self.x: pass",
+        "T(job.steps(0)).go()",
+    ),
+    "a comprehension": ("", "[x for x in job.steps(0)]"),
+    "a generator expression": ("", "list(x for x in job.steps(0))"),
+    "a library's attribute by name": (METHODS + "k = 'path'; getattr(sys, k)", "T().fit()"),
+    "a method by name": (METHODS + "k = 'fit'", "getattr(T(), k)()"),
+    "a global by name": (FIT, "globals()['fit'](job)"),
+}
+SEEN |= {name: (before, f"if not done: {call}") for name, (before, call) in GUARDED.items()}
+SEEN |= {
+    "a decorator that the export has too": (
+        f"{TIMED}@timed\n{FIT}@timed\ndef report(): export()",
+        "if not done: fit(job)\nreport()",
+    ),
+    "a guard behind a table": (
+        f"def fit():\n  if done: return export()\n  {LOOP}\nways = [fit]",
+        "ways[0]()",
+    ),
+    "after a namesake": (METHODS + "x = Options(fit=int)", "x.fit()\nif not done: T().fit()"),
+    "settings by name": (
+        METHODS + "x, t = Options(a=1), T()",
+        "if not done: t.fit()\nt.report()\n[getattr(x, k) + 1 for k in vars(x)]",
+    ),
+    "a long preamble": ("", f"for _ in range(20_000): pass\nif not done:\n  {LOOP}"),
+}
 # Each passes one loop by, and then takes its steps in another way.
 PASSED = f"if done:\n  {LOOP}\n"
 NAMESAKE = "import operator\nname, other = 'fit', Options(fit=int)"
@@ -51,7 +92,41 @@ OTHER_WAYS = {
     ),
     "getattr": (METHOD, "if done: other.fit()\ngetattr(T(), name)()"),
     "a library's choice": (METHOD, "other.fit()\noperator.methodcaller(name)(T())"),
-    "a long preamble": ("", f"for _ in range(20_000): pass\n{LOOP}"),
+    "a long preamble": ("", f"for _ in range(300_000): pass\n{LOOP}"),
+    "a call in a text": (
+        FIT + "import timeit",
+        "if done: fit(job)\nx = timeit.timeit('fit(job)', number=1, globals=names)",
+    ),
+    "a global by name": (FIT, "if done: fit(job)\nglobals()['fit'](job)"),
+    "a block's end": (
+        FIT + "import contextlib",
+        "with contextlib.ExitStack() as x: x.callback(fit, job)",
+    ),
+    "an attribute by name": ("x = Options()", "setattr(x, 'a', job.steps(0))\nnext(x.a)"),
+    "a loop that is unpacked": ("", "[x] = job.steps(0)"),
+    "a loop among results": ("def f(): return 1, job.steps(0)", "_, x = f()\nfor _ in x: pass"),
+    "a loop in a dict": ("", "x = dict(a=job.steps(0))\nfor y in x.values(): next(y)"),
+    "an iterator's class": (
+        "class T:\n def __init__(self, x): self.x = x\n def __iter__(self): return self\n"
+        " def __next__(self): return next(self.x)",
+        "for _ in T(job.steps(0)): pass",
+    ),
+    "a dataclass": (
+        "import typing\nclass T(typing.NamedTuple): x: object",
+        "t = T(job.steps(0))\nfor _ in t.x: pass",
+    ),
+    "a library's object": ("", "t = Options(x=job.steps(0))\nfor _ in t.x: pass"),
+    "a library's object with a function": (FIT, "t = Options(x=fit)\nt.x(job)"),
+    "a parser's default": (
+        FIT + "import argparse",
+        "p = argparse.ArgumentParser(); p.set_defaults(go=fit); x = p.parse_args([])\nx.go(job)",
+    ),
+    "a bound method of the loop": ("", "x = job.steps(0).send\nx(None)"),
+    "a decorated consumer": (
+        "def drain(f): return lambda x: [f(y) for y in x]\n@drain\ndef each(y): pass",
+        "each(job.steps(0))",
+    ),
+    "a property": (f"class T:\n @property\n def x(self):\n  {LOOP}", PASSED + "T().x"),
 }
 
 
@@ -74,7 +149,7 @@ def events_of(before, inside, *, done, in_function):
     text = f"import sys\n{before}\n{block}\n"
     names = {"join": join, "done": done, "export": lambda: events.append("export")}
     names |= {"nullcontext": nullcontext, "suppress": suppress, "Options": SimpleNamespace}
-    names["job"] = SimpleNamespace(map_reduce=loop, steps=loop)
+    names["names"], names["job"] = names, SimpleNamespace(map_reduce=loop, steps=loop)
     gc.disable()  # A finalizer that ran at a call would be taken for the callee.
     try:
         with suppress(SystemExit, ZeroDivisionError):

@@ -179,6 +179,9 @@ class Encoder:
         else:
             return None
         try:
+            top = loaded(module, name.partition(".")[0])
+            if module == "__main__" and name and not self._census.find(top, self._saved):
+                return None  # A pass has defined it.
             return (
                 module in self._modules
                 and loaded(module, name) is value

@@ -39,7 +39,7 @@ def function_from(module: str, digest: int, cells: Iterable[CellType]) -> Functi
 
 def running_cells() -> dict[str, CellType]:
     """Those of the program's running functions, by keys that are the same in each process."""
-    found, counts = {}, Counter[str]()
+    found, counts = dict[str, CellType](), Counter[str]()
     for frame in (each for each in running_frames() if is_own(each.f_code)):
         counts[label := frame.f_code.co_qualname] += 1
         found |= {f"{label} {counts[label]} {name}": x for name, x in cells_of(frame).items()}

@@ -12,7 +12,7 @@ from collections.abc import Sequence
 from functools import cache, reduce
 from inspect import CO_GENERATOR
 from itertools import chain, groupby, pairwise
-from types import CodeType, FrameType
+from types import CodeType, FrameType, GeneratorType
 
 import numpy as np
 
@@ -24,6 +24,7 @@ from samestep.state.outside.frames import (
     open_loops,
     result_depth,
 )
+from samestep.state.outside.parts import is_ours
 from samestep.state.outside.parts.iterators import wrapped_by
 from samestep.state.outside.parts.running import iterator_of, on_stack
 from samestep.state.outside.relative import scopes_in
@@ -107,12 +108,19 @@ def is_gathered_unseen(frames: Sequence[FrameType]) -> bool:
             yields = is_own(called.f_code) and called.f_code.co_flags & CO_GENERATOR
             if yields and not code.co_flags & CO_GENERATOR and code.co_name != "__next__":
                 return True
-        elif instruction_at(code, offset).opname.startswith("CALL") and not is_dropped(
-            code, offset
-        ):
+        elif instruction_at(code, offset).opname.startswith("CALL"):
             depth = result_depth(code, offset)
             # They may be stale, so they are only compared.
             addresses = {on_stack(caller, at).number for at in (depth, depth + 1)}
-            if not addresses.isdisjoint(map(id, _GATHERING)):
+            if not (addresses.isdisjoint(map(id, _GATHERING)) or _only_drains(caller, depth)):
                 return True
     return False
+
+
+def _only_drains(caller: FrameType, depth: int) -> bool:
+    """As `list(steps)` does, if nothing takes the list. A `map` in between may hold a count."""
+    code, offset = caller.f_code, caller.f_lasti
+    if not is_dropped(code, offset) or instruction_at(code, offset).opname == "CALL_FUNCTION_EX":
+        return False
+    source = on_stack(caller, depth + 2).held
+    return type(source) is GeneratorType or is_ours(source)

@@ -16,9 +16,10 @@ from typing import Any
 
 from samestep.worker.leaving.cycles import edges_of, jumps_in, reached
 from samestep.worker.leaving.tracing import Tracing
-from samestep.worker.skipping.sites import File, Hidden, Sites
+from samestep.worker.skipping.files import File, Files, Hidden
+from samestep.worker.skipping.sites import Sites
 
-_MOST_EVENTS = 50_000  # Traced code is slow, so a preamble that computes in Python is let go.
+_MOST_EVENTS = 1_000_000  # Traced code is slow, so a preamble that computes in Python is let go.
 _CALLS = re.compile("CALL(_KW|_FUNCTION_EX)?$")
 
 
@@ -38,9 +39,9 @@ class _Ways:
         heads = (at for at, name in self.names.items() if name == "FOR_ITER")
         self.asks = {at for at in heads if places[at].lineno in file.for_lines}
         self.asks |= {at for at in ends if ends[at] in file.asks}
-        self.enters = {at for at in ends if file.calls.get(ends[at]) in functions}
-        self.runs = {at for at in ends if ends[at] in file.runs}
-        sites = self.asks | self.runs
+        runs = {at for at in ends if ends[at] in file.runs}
+        self.enters = runs | {at for at in ends if file.calls.get(ends[at]) in functions}
+        sites = self.asks | runs
         exits = {at: file.exits[ends[at]] for at in ends if ends[at] in file.exits}
         self.decides = bool(sites or exits)
         usual, raising = jumps_in(code)
@@ -65,14 +66,14 @@ class Watch:
         self._on_skip, self._tracing = on_skip, Tracing(self._event)
         self._ways: dict[tuple[str, CodeType], _Ways | None] = {}
         self._events_left = 0
-        self._awaits_runner = False  # If none comes, the call was a namesake's: `model.train()`.
 
     def start(self, texts: Mapping[str, bytes], directory: str) -> None:
         """Call it inside `join`. `texts` are by path, and Python began in `directory`."""
-        self._directory, self._pid = directory, os.getpid()
+        self._directory, self._pid, self._files = directory, os.getpid(), Files(texts)
         frames = [frame for frame, _ in walk_stack(sys._getframe(1))]
         with suppress(Hidden):
-            self._sites = Sites(texts, {(self._path(x), x.f_code.co_name) for x in frames})
+            running = {(self._path(x), x.f_code.co_name) for x in frames}
+            self._functions = Sites(self._files, running).functions
             if self._may_loop(frames):
                 self._events_left = _MOST_EVENTS
                 for frame in filter(self._ways_of, frames):
@@ -91,15 +92,15 @@ class Watch:
         return os.path.normpath(os.path.join(self._directory, frame.f_code.co_filename))
 
     def _ways_of(self, frame: FrameType) -> _Ways | None:
-        code, sites = frame.f_code, self._sites
+        code, files = frame.f_code, self._files
         if (key := (code.co_filename, code)) not in self._ways:
-            is_own = (path := self._path(frame)) in sites.texts
-            self._ways[key] = _Ways(code, sites.file(path), sites.functions) if is_own else None
+            is_own = (path := self._path(frame)) in files.texts
+            self._ways[key] = _Ways(code, files.at(path), self._functions) if is_own else None
         return self._ways[key]
 
     def _trace(self, frame: FrameType) -> None:
         """Before Python 3.13, a trace fills `locals()` anew, and may undo a thread's `nonlocal`."""
-        code, text = frame.f_code, self._sites.texts[self._path(frame)]
+        code, text = frame.f_code, self._files.texts[self._path(frame)]
         shares = (code.co_cellvars or code.co_freevars) and b"nonlocal" in text
         if sys.version_info >= (3, 13) or not (shares or "locals" in code.co_names):
             self._tracing.add(frame, opcodes=True)
@@ -127,7 +128,7 @@ class Watch:
 
     def _event(self, frame: FrameType, event: str, _argument: Any) -> None:
         self._events_left -= 1
-        if self._events_left < 0 or self._awaits_runner or os.getpid() != self._pid:
+        if self._events_left < 0 or os.getpid() != self._pid:
             return self.stop()
         if event != "opcode":
             return None
@@ -144,7 +145,6 @@ class Watch:
                 self.stop()
                 name = os.path.basename(frame.f_code.co_filename)
                 return self._on_skip(f"{name}:{frame.f_lineno}")
-        self._awaits_runner = ways.at(frame) in ways.runs
         if ways.at(frame) in ways.enters and sys.getprofile() is None:
             sys.setprofile(self._called)
         return None
@@ -155,5 +155,4 @@ class Watch:
             sys.setprofile(None)
             with suppress(Hidden):
                 if (ways := self._ways_of(frame)) and ways.decides:
-                    self._awaits_runner &= not ways.to_loop
                     self._trace(frame)

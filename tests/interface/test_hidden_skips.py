@@ -1,4 +1,4 @@
-"""A guard that the source shows, around a loop that the reader of source gives up on."""
+"""A guard that the source shows, around a loop that is not called by its name."""
 
 import pytest
 
@@ -6,26 +6,26 @@ PROGRAM = """
 import os, numpy as np, samestep
 
 state, name = {{"w": np.zeros(1)}}, "sum"
-add = {add}
+add = getattr(np, name)
 
 class Runner:
     def fit(self, job):
         for _, total in job.map_reduce(lambda part: {{"g": add(part.ids)}}):
             state["w"] += total["g"]
 
+tasks = {{"sum": Runner().fit}}
 data = samestep.Manifest.from_counts([8])
 with samestep.join(data, seed=1, global_batch=2, slots=2, state=state) as job:
     if not os.path.exists("exported"):
-        Runner().fit(job)
+        {call}(job)
     np.savetxt("exported", state["w"], "%d")
 """
-OPEN = pytest.mark.xfail(strict=True, reason="skipped-loop-exports-first-weights")
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("add", ["np.sum", pytest.param("getattr(np, name)", marks=OPEN)])
-def test_a_refused_rerun_keeps_the_export(shell, add):
-    (shell.folder / "train.py").write_text(PROGRAM.format(add=add))
+@pytest.mark.parametrize("call", ["Runner().fit", "tasks[name]"])
+def test_a_refused_rerun_keeps_the_export(shell, call):
+    (shell.folder / "train.py").write_text(PROGRAM.format(call=call))
     line = "run", "--dir", "run", "--coordinators", 1, "train.py"
     shell.run(*line)
     shell.run(*line, "a new argument", code=2)
