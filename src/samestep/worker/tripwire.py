@@ -135,5 +135,7 @@ def _elements(value: Any) -> bytes:
 
 def _of_tensor(tensor: Any, array: Any) -> bytes:
     """A write through `.data` or NumPy does not move its version."""
-    version = 0 if tensor.is_inference() else tensor._version
+    version = 0
+    with suppress(ValueError):  # A lazy layer's parameter refuses every call.
+        version = 0 if tensor.is_inference() else tensor._version
     return b"%d %b" % (version, b"" if array is None else _elements(array))
