@@ -1,10 +1,18 @@
 # An audit advances a generator that only the step function reads
 
-**Open.** It was found by an independent test. Such a program breaks the third rule, but had the same bits in each run without faults.
+It was found by an independent test. Such a program breaks the third rule, but had the same bits in each run without faults.
 
 **How it shows.** The step function scales its gradient by `next(scales)`. With audits, also those that `balance` brings, each repeat takes one more value. The job exits 0 with another model than under `--audit 0`, and logs nothing.
 If the value changes at an audited step, the job exits 4 instead, or suspects a sound machine.
 
 **Cause.** Audits end if the step function changes carried data that the loop uses. What only the step function changes and reads counts as a cache.
 
-**Test.** `test_an_audit_leaves_a_generator_that_only_the_step_function_reads`, in `tests/open/test_faulty_hardware.py`. It gives `--audit` and no `balance`, under which slots move by timing.
+A later independent test did the same with a count that begins at step 2.
+
+**Fix.** `state/outside/foresight/tallies.py` reads, before the first step, what the step function adds to and reads back. With such a *tally* no slot is audited, and the log says so.
+
+**Cost.** The job loses its audits even if the line that adds never runs. Undoing a repeat's changes was not built: undoing only a part of a cache would break a correct program.
+
+**What is left.** A tally that a library's code advances, and one whose value only decides calls with no result.
+
+**Test.** `test_no_audit_advances_a_tally`, in `tests/state/test_tallies.py`.

@@ -8,6 +8,7 @@
 | --- | --- |
 | A setting of a listed package, whose result is used, as in `old = os.nice(1)` | A function with no setter's name is taken to be called for its result |
 | `update` or the like, on an object whose origin the source does not show, such as a lambda's argument | It is taken for the method of a dict or a set |
-| A call that only a `break` skips | The search does not follow a condition past a `break` |
+
+A call that only a `break` skips is now named. The two above are not: nothing in the source tells them from arithmetic or a dict's method, so naming them would refuse most programs that keep a best loss.
 
 **Test.** `test_each_call_behind_a_flag_is_named_as_lost`, in `tests/open/test_misread_source.py`.

@@ -89,17 +89,3 @@ def test_a_suspect_that_errs_again_in_a_replay_is_kept_out(shell):
     assert job.process.poll() in (None, 4), job.err
     (suspect,) = status(shell)["suspects"]
     expect(suspect["kept_out"])
-
-
-@open_bug("audit-advances-a-generator")
-def test_an_audit_leaves_a_generator_that_only_the_step_function_reads(shell):
-    before = """
-    scales = (1 + (each >= 7) for each in range(1000))
-    gradient = lambda part: {"g": np.ones(2) * next(scales)}
-    """
-    write(shell, before=before)
-    options = "--machines", 4, *UNTIMED, "--audit"
-    plain = result(run(shell, *options, 0, workers=1, folder="plain"))
-    audited = shell.start("run", "--dir", "run", "--coordinators", 1, *options, 0.2, "train.py")
-    assert audited.process.wait() in (0, 4), audited.err
-    expect(audited.process.returncode == 4 or result(audited) == plain)

@@ -33,3 +33,20 @@ def test_what_a_long_job_would_refuse_is_named(shell):
     write(shell, before=before, loop="state['w'] += next(counts)")
     last = check(shell, "--workers", 1, "--steps", 4, code=2).messages[-1]
     assert "a long job would be refused" in last and "counts" in last
+
+
+def test_carried_data_that_a_resume_changes_is_named(shell):
+    before, loop = "os.umask(0); rows, took = [], []", "rows.append({'mask': os.umask(n + 1)})"
+    write(shell, before=before, loop=f"{loop}; took.append((n, time.time()))", after="print(rows)")
+    last = check(shell, "--workers", 1, "--steps", 4, code=4).messages[-1]
+    assert "a resume from step 1 leaves rank 0 with another `rows` than" in last
+
+
+def test_timings_and_caches_may_differ(shell):
+    before = """
+    rows, took, cache, last = [], [], {}, None
+    gradient = lambda part: {"g": np.ones(2) * cache.setdefault(part.slot, 1)}
+    """
+    loop = "rows.append([n, last and last.number]); last = step; took.append((n, time.time()))"
+    write(shell, before=before, loop=loop, after="print(rows, took)")
+    check(shell, "--workers", 1, "--steps", 4, code=0)

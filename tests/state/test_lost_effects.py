@@ -35,6 +35,7 @@ LOST = {
     "a count": ("x = 0", "x += 1\nif x % 9 == 1: c.srand(x)"),
     "else": ("x = False", "if x: pass\nelse: c.srand(7)\nx = True"),
     "continue": ("x = False", "if x: continue\nx = True\nc.srand(7)"),
+    "a break": ("x = 0", "while True:\n  if x: break\n  c.srand(7); x = 1"),
     "or": ("x = False", "x or c.srand(7)\nx = True"),
     "match": ("x = 0", "match x:\n  case 0: c.srand(7)\nx = 1"),
     "while": ("x = [7]", "while x: c.srand(x.pop())"),

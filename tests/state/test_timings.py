@@ -3,6 +3,9 @@
 import pytest
 
 from samestep.state.outside.timings import Timings
+from tests.interface.small_jobs import run, write
+
+LOG = "class Log:\n  def update(self, took): self.rows.append({})\nx = Log()"
 
 
 def has(before, loop, name="x"):
@@ -24,6 +27,7 @@ def has(before, loop, name="x"):
         ("x = deque(maxlen=n)\ndef show(x): print(x)", "x.append(dt)"),
         ("x = defaultdict(float)", "x[name] += dt"),
         ("x = Meter(name)", "x.update(dt); x.reset()", "x.sum"),
+        (LOG.format("float(took)"), "x.update(dt)", "x.rows"),
         ("x = Trainer()", "x.spent += dt", "x.spent"),
         ("x = []", "x.append(dt); print('%f %f' % (eta, x[-1])); log({'took': x[-1]})"),
         ("x = {}", "x['data'] += dt; log({'data': x['data']})"),
@@ -54,6 +58,8 @@ def test_arithmetic_on_readings_is_a_timing(case):
         ("x = {}", "x['time'] += dt; x.setdefault('loss', []).append(loss)"),
         ("x = {}; y = x", "x['time'] += dt; y['loss'] += loss"),
         ("x = Log()", "x.update(loss, dt)", "x.rows"),
+        (LOG.format("(took, step.number)"), "x.update(dt)", "x.rows"),
+        (LOG.format("self.trainer.loss"), "x.update(dt)", "x.rows"),
         ("x = Log()", "x.update(dt); x.best = loss", "x.best"),
         ("x = Log()", "x.update(dt); x.step()", "x.count"),
         ("x = Trainer()", "x.spent += dt; x.log(dt)", "x.losses"),
@@ -72,3 +78,11 @@ def test_arithmetic_on_readings_is_a_timing(case):
 )
 def test_data_that_holds_anything_else_is_not(case):
     assert not has(*case)
+
+
+@pytest.mark.slow
+def test_a_shrink_does_not_drop_the_rows_that_a_class_stores_with_a_timing(shell):
+    before = LOG.format("(took, step.number + job.rank)")
+    write(shell, before=before, loop="x.update(time.time())", after="print(len(x.rows))")
+    run(shell, "--until", 6, workers=3, code=75)
+    assert "would lose what rank 2 has in `x" in run(shell, workers=2, code=2).err

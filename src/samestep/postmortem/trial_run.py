@@ -9,6 +9,7 @@ from dataclasses import replace
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
+from samestep.core.carried import listed
 from samestep.core.errors import Exit, UsageError
 from samestep.launcher.local import run_job
 from samestep.launcher.options import AgentOptions
@@ -16,9 +17,13 @@ from samestep.launcher.supervisor import RunResult
 from samestep.postmortem.ledger_reader import LedgerReader
 from samestep.postmortem.rerun import rerun_to
 from samestep.protocol.leader import carried
+from samestep.state.checkpoint_file import carried_in
+from samestep.state.outside.comparing import unlike_names
+from samestep.storage.checkpoint_reader import new_bytes
 from samestep.storage.run_files import RunFiles
 
 FEWEST_STEPS = 3
+Loads = list[bytes | None]  # Each rank's carried data.
 
 
 def try_program(options: AgentOptions, steps: int) -> Iterator[str]:
@@ -60,10 +65,40 @@ def _restore(
     starts = [(first, options.workers) for first in range(0, stop, period)[:3]]
     if ledger.start.settings.slots:
         starts.append((period, options.workers - 1 or 2))
-    for first, workers in starts:
-        yield f"repeating steps {first} to {stop - 1} in new processes, with --workers {workers}"
+
+    def repeat(first: int, workers: int) -> Loads:
         with rerun_to(
             stop, files, ledger, options.command, workers, trust=True, first=first
         ) as rerun:
             if not rerun.checked:
                 raise UsageError("the program ended outside its loop, so it saved no last state")
+            return _loads(rerun.files, stop)
+
+    unbroken, varying = _loads(files, stop), set[str]()
+    for first, workers in starts:
+        yield f"repeating steps {first} to {stop - 1} in new processes, with --workers {workers}"
+        resumed = repeat(first, workers)
+        if not first:  # What two whole runs do not agree on, such as a timing, shows nothing.
+            varying = set(_unlike(unbroken, resumed))
+        elif workers == options.workers and _unlike(unbroken, resumed).keys() - varying:
+            varying.update(_unlike(resumed, repeat(first, workers)))
+            for name, rank in _unlike(unbroken, resumed).items():
+                if name not in varying:
+                    RunResult(
+                        Exit.NOT_REPRODUCIBLE,
+                        f"a resume from step {first} leaves rank {rank} with another "
+                        f"{listed([name])} than the unbroken run has at step {stop}. Compute it "
+                        "only from `state`, the step and other carried data",
+                    ).exit()
+
+
+def _loads(files: RunFiles, step: int) -> Loads:
+    store = files.checkpoints()
+    found = [each for each in store.paths() if each[0] == step]
+    return carried_in(store.load(*found[0], new_bytes)) if found else []
+
+
+def _unlike(one: Loads, other: Loads) -> dict[str, int]:
+    """Each name that differs, with the lowest rank on which it does."""
+    by_rank = enumerate(map(unlike_names, one, other))
+    return {name: rank for rank, names in reversed(list(by_rank)) for name in sorted(names)}

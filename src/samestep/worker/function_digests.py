@@ -80,7 +80,8 @@ def sampled_digest(value: Any) -> int:
 
 def reached_by(function: Any) -> Reads:
     walk = walk_from(function)
-    return Reads(set(walk.objects), walk.spelled, walk.variables)
+    codes = (each.__code__ for each in walk.objects.values() if type(each) is FunctionType)
+    return Reads(set(walk.objects), walk.spelled, walk.variables, list(filter(is_own, codes)))
 
 
 def globals_read_by(function: FunctionType) -> frozenset[str]:

@@ -2,7 +2,6 @@
 
 from collections.abc import Callable, Sequence
 from functools import cache, partial
-from types import FunctionType
 
 from msgspec.structs import replace
 
@@ -15,8 +14,7 @@ from samestep.state.digest import StateDigests, changed_names, period, survey
 from samestep.state.outside.carried import Carried
 from samestep.state.outside.preamble import Preamble
 from samestep.state.state import State
-from samestep.system.own_code import is_own
-from samestep.worker.function_digests import reached_by, walk_from
+from samestep.worker.function_digests import reached_by
 from samestep.worker.glance import Glance
 from samestep.worker.leaving.signals import handlers_that_ran
 from samestep.worker.metrics import as_metrics, as_text, check_name
@@ -138,7 +136,9 @@ class SelfCheck:
 
     @property
     def handed_over(self) -> tuple[str, ...]:
-        return self._carried.handed_over if self._carried else ()
+        if self._carried is None:
+            return ()
+        return self._carried.handed_over or (self._carried.tallies if self._size > 1 else ())
 
     def links(self) -> str:
         assert self._carried is not None
@@ -284,6 +284,4 @@ class SelfCheck:
 
     def _foresee(self, rank: int, size: int) -> list[str]:
         assert self._carried is not None
-        reached = walk_from(self._function).objects.values()
-        bodies = [x.__code__ for x in reached if type(x) is FunctionType and is_own(x.__code__)]
-        return sorted(self._carried.foreseen(rank, size, bodies))
+        return sorted(self._carried.foreseen(rank, size))

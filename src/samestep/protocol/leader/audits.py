@@ -115,8 +115,8 @@ class Audits:
         if audit.repeats and not self._has_warned and (names := _handed_over(tally)):
             self._has_warned = True
             self._term.port.warn(
-                f"no slot is audited, since the step function changes {listed(names)}, which the "
-                "loop uses. Return what the loop needs instead"
+                f"no slot is audited, since the step function changes {listed(names)}, which it "
+                "or the loop uses. Return what the loop needs instead, and count by `part.step`"
             )
         if (doubt := record.doubt) and doubt.digest not in (None, commit.digest):
             self._term.port.warn(

@@ -9,10 +9,11 @@ that later, and `restoring.py` makes the same changes in a process that has just
 
 import sys
 import threading
+import weakref
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from functools import cached_property
-from types import CodeType, ModuleType
+from types import ModuleType
 from typing import Any
 
 import msgspec
@@ -120,7 +121,10 @@ class Carried:
         ]
         reached = self._census.take([(roots[x].value, known[x]) for x in roots], sampler, covered)
         self._links = Links(self._census, reached, [*firsts, *sampler.saved.by_name.values()])
-        self._judge = Judge(self._census, self._waits, self._first_step, self._effects, handlers)
+        me = weakref.proxy(self)
+        self._judge = Judge(
+            self._census, self._waits, self._first_step, self._effects, handlers, lambda: me.tallies
+        )
         modules.ImportWatch(self._note_import)
         self._links.apply(links, roots, sampler.saved)
         self._restore(saved, rank, roots, sampler.saved)
@@ -174,10 +178,19 @@ class Carried:
         self._search(whole=False, in_full=self._reads())
         return READ in self.names
 
-    def foreseen(self, rank: int, size: int, bodies: Sequence[CodeType]) -> set[str]:
+    def foreseen(self, rank: int, size: int) -> set[str]:
         """The data that this rank may come to keep, with no other rank to tell of it."""
-        names = Foresight(self._census, self._lines, bodies).names(rank, size, self._wanted)
+        names = self._foresight.names(rank, size, self._wanted)
         return {name for name in names if not self._timings.has_number(name)}
+
+    @cached_property
+    def tallies(self) -> tuple[str, ...]:
+        """The last words of what the step function adds to, and reads back."""
+        return tuple(sorted(self._foresight.tallies()))
+
+    @cached_property
+    def _foresight(self) -> Foresight:
+        return Foresight(self._census, self._lines, self._reads().codes)
 
     def save(self) -> bytes:
         """Compares all of the program's data, and returns what has changed."""
@@ -352,12 +365,12 @@ class Carried:
 
     def _taken_over(self, data: Sequence[bytes | None], lacking: list[str], rank: int) -> set[str]:
         """What another rank has kept so far, and only this new one would go on with."""
-        names = set(lacking) and self.foreseen(rank, self._size, ()).intersection(lacking)
+        names = set(lacking) and self.foreseen(rank, self._size).intersection(lacking)
         return {
             name
             for other, each in enumerate(data if names else ())
             for name in names & _names(read_load(each or b"").changes)
-            if name not in self.foreseen(other, self._size, ())
+            if name not in self.foreseen(other, self._size)
         }
 
 

@@ -6,7 +6,7 @@ from contextlib import suppress
 from functools import partial
 from io import IOBase
 from itertools import count, repeat
-from types import FrameType
+from types import CodeType, FrameType
 from typing import Any, NamedTuple
 
 import msgspec
@@ -88,6 +88,7 @@ class Reads(NamedTuple):
     objects: Collection[int] = ()
     names: Collection[str] = ()  # Of attributes and global variables.
     variables: Collection[str] = ()
+    codes: Collection[CodeType] = ()  # Of the program's own functions.
 
     def cover(self, owner: Any, kind: Kind | None, key: str) -> bool:
         if type(kind) is process.Process:

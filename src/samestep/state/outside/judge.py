@@ -5,7 +5,7 @@
 
 import re
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from functools import cached_property
 from types import FunctionType
 from typing import Any
@@ -36,10 +36,11 @@ class Judge:
         first_step: FirstStep,
         effects: LostEffects,
         handlers: Callable[[], Iterable[Any]],
+        tallies: Callable[[], Collection[str]],
     ) -> None:
         self.place: list[Change] = []  # Where a program waits that chooses that by its first step.
         self._census, self._first, self._first_step = census, first, first_step
-        self._effects, self._handlers = effects, handlers
+        self._effects, self._handlers, self._tallies = effects, handlers, tallies
         self._of_frames: set[str] = set()
         self._has_moved = False
 
@@ -82,8 +83,10 @@ class Judge:
         search.unsaved |= self._effects.names | self._of_frames
 
     def is_cache(self, change: Change) -> bool:
-        """Whether only the step function changes it, and no other code names it."""
-        return change.is_bodys and change.name.rpartition(".")[2] not in self._wanted
+        """Whether only the step function changes it, no other code names it, and it is no tally."""
+        word = change.name.rpartition(".")[2]
+        is_private = change.is_bodys and word not in self._wanted
+        return is_private and {word, change.word}.isdisjoint(self._tallies())
 
     def caches_with(self, lacking: list[Change], changes: list[Change]) -> list[Change]:
         """Those of the lacking that may begin afresh, with all that could say they are there."""

@@ -28,11 +28,14 @@ class Timings:
     def __init__(self, sources: Iterable[str]) -> None:
         writes: dict[Place, list[tuple[ast.expr, _Locate]]] = defaultdict(list)
         self._shared: set[str] = set()  # Other code may put more into what these names hold.
+        mixed: set[Place] = set()
         for scopes in map(scopes_in, sources):
             for scope in scopes.values():
                 locate = partial(place_of, scope=scope, module=scopes[0])
                 for target, value in _writes(scope):
                     writes[locate(_container(target))].append((value, locate))
+                if getattr(scope, "name", "") in _FILLING and _has_other_data(scope, scopes[0]):
+                    mixed.update(locate(_container(target)) for target, _ in _writes(scope))
                 self._shared.update(locate(_container(each))[1] for each in _shared(scope))
         timed: set[Place] = set()
         while more := {
@@ -42,6 +45,7 @@ class Timings:
             and all(_is_timed(*each, timed | {place}) for each in writes[place])
         }:
             timed |= more
+        self._mixed = {(True, name) for scope, name in mixed - timed if scope is None}
         # A name that the search gives does not say which function's variable it is.
         self._names = {(scope is None, name) for scope, name in timed}
         self._names -= {
@@ -60,7 +64,24 @@ class Timings:
 
     def may_hold(self, name: str) -> bool:
         """Of a container or an object. Code that this cannot follow may put more into it."""
-        return any(each in self._names and each[1] not in self._shared for each in _words(name))
+        if not self._mixed.isdisjoint(words := _words(name)):
+            return False
+        return any(each in self._names and each[1] not in self._shared for each in words)
+
+
+def _has_other_data(method: ast.AST, module: ast.AST) -> bool:
+    """Whether it reads more than its arguments, its object's own numbers, and libraries."""
+    aliases = (x for x in ast.walk(module) if type(x) is ast.alias)
+    libraries = {(x.asname or x.name).partition(".")[0] for x in aliases} | vars(builtins).keys()
+    called = {each.func for each in nodes_of(method) if type(each) is ast.Call}
+    for node in nodes_of(method):
+        match node:
+            case ast.Name(name) if place_of(node, method, module)[0] is module:
+                if name not in libraries:
+                    return True
+            case ast.Attribute(ast.Attribute(ast.Name("self"))) if node not in called:
+                return True
+    return False
 
 
 def _words(name: str) -> list[tuple[bool, str]]:

@@ -4,7 +4,7 @@ import ast
 from collections.abc import Iterable, Iterator
 from types import CodeType
 
-from samestep.state.outside.effects.source import FUNCTIONS, Source
+from samestep.state.outside.effects.source import FUNCTIONS, Guard, Source
 from samestep.state.outside.relative import nodes_of
 
 
@@ -37,9 +37,11 @@ class Loop:
                 yield node
                 todo += ast.iter_child_nodes(node)
 
-    def decides(self, test: ast.AST) -> bool:
+    def decides(self, guard: Guard) -> bool:
         """Whether this condition is one of a pass, and not that of the loop itself."""
-        return self._source.parents[test] not in self.passes and self.may_run(test)
+        if guard.ends in self.passes or guard.ends in self.stages:
+            return False
+        return self._source.parents[guard.test] not in self.passes and self.may_run(guard.test)
 
     def may_run(self, node: ast.AST) -> bool:
         source, todo, seen = self._source, [node], set(self._once)

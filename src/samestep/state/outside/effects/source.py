@@ -15,6 +15,7 @@ from samestep.state.outside.relative import Place, nodes_of, scopes_in
 
 FUNCTIONS = ast.FunctionDef, ast.AsyncFunctionDef
 _SCOPES = *FUNCTIONS, ast.Module
+_LOOPS = ast.For, ast.AsyncFor, ast.While
 _EXITS = ast.Return, ast.Continue
 _UNNAMED = "__call__", "__bool__", "__contains__", "__len__", "__next__", "__getitem__"
 CALLED: Place = None, "()"  # What an object gives through such a method.
@@ -23,6 +24,7 @@ CALLED: Place = None, "()"  # What an object gives through such a method.
 class Guard(NamedTuple):
     test: ast.AST
     decides: list[ast.AST]
+    ends: ast.AST | None = None  # The loop, if it decides these by a `break`.
 
 
 class Source:
@@ -80,17 +82,17 @@ class Source:
         return None, last_word(node)
 
     def decided_by(
-        self, places: Iterable[Place], owners: Iterable[str], counts: Callable[[ast.AST], bool]
+        self, places: Iterable[Place], owners: Iterable[str], counts: Callable[[Guard], bool]
     ) -> Iterator[Guard]:
         """The guards that these places can sway. `owners` name the objects that hold them."""
-        todo, found = list(places), set[ast.AST]()
+        todo, found = list(places), set[int]()
         seen = set(todo)
         for place in todo:
             more = set(self._flows.get(place, ()))
             more.update(map(_asked, ("self", *owners)) if place == CALLED else ())
             for guard in self._guards.get(place, ()):
-                if guard.test not in found and counts(guard.test):
-                    found.add(guard.test)
+                if id(guard) not in found and counts(guard):
+                    found.add(id(guard))
                     yield guard
                     more.update(self._set_by(guard))
             todo += more - seen
@@ -170,6 +172,10 @@ class Source:
         match node:
             case ast.If(test, body, rest) | ast.While(test, body, rest):
                 yield Guard(test, [*body, *rest, *self._skipped_by(node)])
+                if type(node) is ast.If and ast.Break in map(type, body + rest):
+                    loop = next(x for x in self.around(node) if isinstance(x, _LOOPS))
+                    later = (x for x in loop.body + loop.orelse if x.lineno > node.lineno)
+                    yield Guard(test, [*later], loop)
             case ast.For(_, test, body, rest):
                 yield Guard(test, [*body, *rest])
             case ast.IfExp(test, one, other):

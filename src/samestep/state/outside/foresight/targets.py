@@ -46,6 +46,10 @@ class Targets:
     def cells(self, name: str) -> list[Known]:
         return [each for each in self._by_kind[objects.Cell] if each.path[-1] == name]
 
+    def outlasts(self, scope: ast.AST, name: str) -> bool:
+        """Whether this variable of a function was there when the loop began."""
+        return scope in self._frames or bool(self.cells(name))
+
     def _in_variable(self, scope: ast.AST | None, name: str) -> set[Known]:
         if scope is None:
             return _inside(self._by_kind[objects.Globals], name)

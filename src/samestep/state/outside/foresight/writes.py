@@ -15,6 +15,7 @@ from samestep.state.outside.census import Census, Known
 from samestep.state.outside.foresight.branches import Branches, Runs
 from samestep.state.outside.foresight.options import Options, staying_off
 from samestep.state.outside.foresight.source import Function, Source
+from samestep.state.outside.foresight.tallies import tallies_in
 from samestep.state.outside.foresight.targets import Targets, classes_of
 from samestep.state.outside.kinds import has_state_dict, is_own_code
 from samestep.state.outside.parts import containers, objects, running
@@ -69,6 +70,9 @@ class Foresight:
         of_body = self._written(self._bodies, Runs.APART, branches, options)
         found = {name for name in of_body if name.rpartition(".")[2] in wanted}
         return found.union(self._written(self._loops, Runs.ALIKE, branches, options))
+
+    def tallies(self) -> set[str]:
+        return tallies_in(self._source, self._targets, self._bodies)
 
     @cached_property
     def _targets(self) -> Targets:
