@@ -86,7 +86,7 @@ def no_other_source(monkeypatch):
 
 
 def foreseen(program, rank):  # noqa: F811
-    return program.run(rank=rank, size=3).carried.foreseen(rank, 3, ())
+    return program.run(rank=rank, size=3).carried.foreseen(rank, 3)
 
 
 @pytest.mark.parametrize("case", SEEN)

@@ -33,6 +33,10 @@ RIGHT = {
         "import os; k = 0\ndef sync(): x = os.open('.', os.O_RDONLY); os.fsync(x); os.close(x)",
         "k += 1; see(k)\nif k % 2: sync()",
     ),
+    "a descriptor that is closed at once": (
+        "import os; k = 0",
+        "k += 1; see(k)\nif k % 2: os.close(os.open('.', os.O_RDONLY))",
+    ),
     "a handler that is removed again": (
         LOG + "; x = logging.NullHandler()",
         "k += 1; see(k)\nif k % 2: log.addHandler(x); log.info('a'); log.removeHandler(x)",

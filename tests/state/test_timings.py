@@ -82,7 +82,7 @@ def test_data_that_holds_anything_else_is_not(case):
 
 @pytest.mark.slow
 def test_a_shrink_does_not_drop_the_rows_that_a_class_stores_with_a_timing(shell):
-    before = LOG.format("(took, step.number + job.rank)")
+    before = LOG.format("(took, step.number + job.rank)") + "; x.rows = []"
     write(shell, before=before, loop="x.update(time.time())", after="print(len(x.rows))")
     run(shell, "--until", 6, workers=3, code=75)
     assert "would lose what rank 2 has in `x" in run(shell, workers=2, code=2).err

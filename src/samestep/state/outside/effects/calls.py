@@ -100,14 +100,11 @@ class Calls:
         source, parent = self._source, self._source.parents[call]
         if word in GIVE_HANDLES:
             if type(parent) is not ast.Assign or type(name := parent.targets[0]) is not ast.Name:
-                return type(parent) is not ast.Expr and not _is_given_to(parent, "fdopen", "open")
+                return not (type(parent) is ast.Expr or _only_uses(parent))
             place = source.place_of(name)
             uses = (x for x in source.mentions[name.id] if source.place_of(x) == place)
             takers = {source.parents[x] for x in uses if x is not name}
-            return not all(
-                x in code and type(x) is ast.Call and not _is_given_to(x, "append", "add")
-                for x in takers
-            )
+            return not all(x in code and _only_uses(x) for x in takers)
         beside = (x for x in code if type(x) is ast.Call and last_word(x.func) == UNDOES.get(word))
         later = (x for x in beside if _start(x) > _start(call))
         is_undone = source.scope_of(call) in map(source.scope_of, later)
@@ -316,8 +313,8 @@ def _start(node: Any) -> tuple[int, int]:
     return node.lineno, node.col_offset
 
 
-def _is_given_to(parent: ast.AST, *words: str) -> bool:
-    return type(parent) is ast.Call and last_word(parent.func) in words
+def _only_uses(taker: ast.AST) -> bool:
+    return type(taker) is ast.Call and last_word(taker.func) not in ("append", "add")
 
 
 def _is_seen(meaning: Library | Own | None, called: ast.expr, *, is_used: bool) -> bool:
