@@ -31,6 +31,7 @@ from samestep.worker.one_loop import one_loop
 from samestep.worker.prepare.preparers import PREPARERS, Prepare, Preparers
 from samestep.worker.session import Session, session
 from samestep.worker.sharded.sharded import Sharded
+from samestep.worker.start import first_rank
 from samestep.worker.start.environment import describe, own_files, started_as
 from samestep.worker.start.program import Program
 from samestep.worker.step import Part, Step
@@ -119,7 +120,7 @@ class Job:
             raise UsageError("a program may call `samestep.join` only once")
         self._session, self._limit, self._forms = link, start.limit, state.forms
         link.state = state
-        link.queue(Joined(start, own_files().edition()))
+        link.queue(Joined(start, own_files().edition(), first_rank.as_read()))
         admit, snapshot = link.receive()
         assert isinstance(admit, Admit)
         for remark in overlaps(corpus) if admit.rank == 0 else ():

@@ -129,6 +129,7 @@ class FirstState(Record, frozen=True, tag=True):
 class Joined(Record, frozen=True, tag=True):
     start: Start
     edition: tuple[SourceFile, ...] = ()  # The files of `start.code`, for its agent to keep.
+    read_rank: int | None = None  # RANK, if the program has read it.
 
 
 class Began(Record, frozen=True, tag=True):

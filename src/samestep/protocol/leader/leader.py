@@ -113,7 +113,10 @@ class Leader:
             self._phase.welcome(heartbeat)
         term.reply(heartbeat, self._history.view if heartbeat.view != term.directive.view else None)
         if agent in term.members:
-            if not (heartbeat.misfit and self._reviews_misfit(heartbeat)):
+            # A program that is shut down with its machine may exit with any code.
+            departs = term.roster.policy.pool and heartbeat.notice_s is not None
+            departs = departs and heartbeat.start is None
+            if not (departs or (heartbeat.misfit and self._reviews_misfit(heartbeat))):
                 self._must_halt = self._must_halt or heartbeat.failure
             term.delivery.hear(heartbeat)
         self._hear(heartbeat)

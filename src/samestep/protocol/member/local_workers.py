@@ -115,6 +115,8 @@ class LocalWorkers:
                 fits = keeps_start(view.policy, worker.rank, rank) and not worker.exited
             else:
                 usable = not worker.exited
+                if view.policy and view.policy.pool and worker.read_rank is not None:
+                    usable &= keeps_start(view.policy, worker.read_rank, rank)
                 if worker.run and worker.finished:  # It runs the program's end as it was told.
                     told = worker.run.assignment
                     usable = (told.rank, told.world_size) == (rank, view.world_size)

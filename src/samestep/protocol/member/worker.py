@@ -95,6 +95,7 @@ class Worker:
         self.exited = False
         self.start: Start | None = None  # What it passed to `join`.
         self.edition: tuple[SourceFile, ...] = ()  # Its files, until the job has accepted them.
+        self.read_rank: int | None = None  # See `Joined`.
         self.step: int | None = None  # The step whose state it has, once it is admitted.
         self.since: int | None = None  # The step at which it was admitted.
         self.absent = False  # It is new, and the current step does not wait for it.

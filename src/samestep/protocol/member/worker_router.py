@@ -218,7 +218,7 @@ class WorkerRouter:
 
     def _joined(self, worker: Worker, message: Joined) -> None:
         first, start, context = self._local_workers.start is None, message.start, self._context
-        worker.edition = message.edition
+        worker.edition, worker.read_rank = message.edition, message.read_rank
         try:
             self._local_workers.joined(worker, start)
             require_unaltered(start, start.altered, context.directive.written, context.me)

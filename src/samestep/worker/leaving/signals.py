@@ -98,12 +98,17 @@ class Signals:
         return Stopped(signal.Signals(min(causes))) if causes else None
 
     def loop_ended(self, *, stopped: bool) -> None:
-        """Gives the program its handler back, and calls it if SIGTERM has stopped the job."""
+        """Once the job is over for this worker, gives the program its handler back.
+
+        It is called if SIGTERM has come. Any sooner, it could cut an export short.
+        """
         self._read()
+        if not stopped:
+            return
         held, self._held = self._held, None
         if held is not None and _in_main_thread() and signal.getsignal(SIGTERM) is _note_sigterm:
             signal.signal(SIGTERM, held)
-            if stopped and _terminated and callable(held):
+            if _terminated and callable(held):
                 signal.raise_signal(SIGTERM)
 
     def _read(self) -> None:
