@@ -26,3 +26,7 @@ accepts the first drops 14 records of the second in silence.
 GNU tar 1.34 confirms this: the two files that it writes are equal once the tail is zeroed. `tar -A` copies the second archive with
 its padding and then fills a record, and leaves no mark. In 15 joins of shards of three sizes, 7,680 to 20,480 bytes followed the
 last member, all of them zeros. To allow that many would nearly double the tail that can be lost unseen.
+
+**A way in.** `truncate` needs write access and cannot mend a packed file. So the refusal now names `tar -A`, counts the
+file's samples, and offers `--as-is`, which allows padding of any length and still refuses a cut or other bytes after the end.
+`test_joined_shards_are_taken_as_they_are_on_request` shows it. By default the file is still refused, for the reason above.

@@ -116,6 +116,19 @@ def appended_tar():
     return tar(5, 2) + bytes(tarfile.RECORDSIZE)
 
 
+@pytest.mark.parametrize("name", ["a.tar", "a.tgz"])
+def test_joined_shards_are_taken_as_they_are_on_request(put, indexed, name):
+    pack = gzip.compress if name == "a.tgz" else bytes
+    put({name: pack(appended_tar())})
+    with pytest.raises(DataError, match=r"`tar -A`.*its 5 samples are all.*--as-is"):
+        indexed()
+    assert indexed(as_is=True).records == 5
+    for damaged in (appended_tar() + tar(1, 1), appended_tar()[:4096]):
+        put({name: pack(damaged)})
+        with pytest.raises(DataError, match="truncated or damaged"):
+            indexed(as_is=True)
+
+
 @pytest.mark.xfail(strict=True, raises=DataError, reason="sound-tar-called-damaged")
 def test_shards_that_tar_has_joined_are_indexed(put, indexed):
     put({"a.tar": appended_tar()})

@@ -87,3 +87,13 @@ def test_the_same_tokens_in_longer_windows(shell):
         shell.run("index", "a.npy", "--window", window, "-o", f"{name}.json")
     (remark,) = remarks(shell)
     assert "a.npy" in remark
+
+
+def test_a_mixture_of_a_corpus_and_its_successor(shell):
+    for name, numbers in (("old", range(40)), ("new", range(40, 60))):
+        write(shell.folder / "corpus", name, numbers)
+        shell.run("index", "corpus", "-o", f"{name}.json")
+    shell.run("index", "corpus/new.jsonl", "-o", "added.json")
+    said = shell.run("index", "--mix", "old.json=1", "--mix", "new.json=1").out
+    assert "the source new repeats records of the earlier source old" in said
+    assert "repeats" not in shell.run("index", "--mix", "old.json=1", "--mix", "added.json=1").out

@@ -145,7 +145,7 @@ def test_a_separator_does_not_hide_the_width(corpus, indexed, real, given, rare)
 
 def test_the_width_is_checked_behind_a_skipped_header(put, indexed):
     put({"a.bin": b"header!" + TOKENS.astype("uint32").tobytes()})
-    with pytest.raises(DataError, match=r"Try --dtype uint32.*numpy\.save"):
+    with pytest.raises(DataError, match=r"Try --dtype uint32.*--as-is"):
         indexed(dtype="uint16", window=256, header_bytes=7)
     assert indexed(dtype="uint32", window=256, header_bytes=7).records == 40
 
@@ -171,3 +171,38 @@ def test_a_column_shows_in_its_size_or_its_whole_name(put, indexed, name, rows):
     put({"books.bin": TOKENS.astype("uint32").tobytes(), f"{name}.bin": TOKENS[:rows].tobytes()})
     with pytest.raises(UsageError, match="several kinds"):
         indexed(dtype="uint32", window=256)
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "values"),
+    [
+        ("input_ids", "drug_labels", TOKENS),
+        ("tokens", "drug_labels", TOKENS),
+        ("articles", "decoder_labels", TOKENS),
+        ("utterances", "intent_labels", TOKENS % 60),
+        ("dialogues", "reply_labels", np.where(MASK, TOKENS, -100)),
+    ],
+    ids=range(5),
+)
+def test_a_column_of_any_size_shows_in_a_name_or_its_values(corpus, indexed, first, second, values):
+    np.save(corpus / first, TOKENS)
+    np.save(corpus / second, values[:15])
+    with pytest.raises(UsageError, match="several kinds"):
+        indexed()
+    assert indexed(*corpus.iterdir()).records == 55
+
+
+def test_ids_that_fill_31_bits_are_not_pairs(put, indexed):
+    ids = np.random.default_rng(0).integers(0, 2**31, 4096, "uint32")
+    put({"a.bin": b"header!" + ids.tobytes()})
+    assert indexed(dtype="uint32", window=256, header_bytes=7).records == 16
+
+
+@pytest.mark.parametrize("header", [b"", b"header!"])
+def test_states_that_alternate_with_a_few_actions_have_a_way_in(put, indexed, everything, header):
+    tokens = np.where(np.arange(256) % 2, TOKENS % 6, TOKENS).astype("uint16")
+    put({"a.bin": header + tokens.tobytes()})
+    options = {"dtype": "uint16", "window": 256, "header_bytes": len(header) or None}
+    with pytest.raises(DataError, match=r"wider.*--as-is"):
+        indexed(**options)
+    assert everything(indexed(**options, as_is=True)).tolist() == tokens.tolist()

@@ -57,3 +57,22 @@ def test_the_command_names_the_missing_files(shell):
 def test_gaps_in_an_outer_number(pattern, outer, remarks):
     found = gaps([pattern.format(k, n) for k in outer for n in range(2 if k == 1 else 4)], ())
     assert [(gap.series, [n for run in gap.missing for n in run]) for gap in found] == remarks
+
+
+@pytest.mark.parametrize("parts", [["", ".1"], [".0", ".1"], [".1"]])
+def test_a_shard_in_numbered_parts_is_no_series_of_its_own(parts):
+    names = [f"t-{n}-of-5{part}.jsonl" for n in range(5) for part in (parts if n == 2 else [""])]
+    assert gaps(names, ()) == []
+    assert gaps(names[:-1], ()) == [("t-*-of-5.jsonl", 4, [range(4, 5)], "files", None)]
+
+
+def test_one_whole_series_does_not_fill_the_gap_of_another():
+    names = [f"t-{n}-of-5.{part}.jsonl" for n in range(5) for part in range(2)]
+    assert [gap.series for gap in gaps(names[:-1], ())] == ["t-*-of-5.1.jsonl"]
+
+
+def test_a_series_that_lacks_both_ends_may_count_from_either(shell):
+    for number in (1, 2):
+        (shell.folder / f"a-{number}-of-3.txt").write_text(f"page {number}\n")
+    said = shell.run("index", ".", "--include", "*.txt").out
+    assert "has 2 of its 3 files. Absent numbers: 0 (or 3, if it counts from 1)" in said

@@ -8,11 +8,11 @@ import pytest
 from samestep.core.errors import UsageError
 
 
-def pack(path, extension, keys):
-    path.parent.mkdir()
+def pack(path, extension, keys, first=()):
+    path.parent.mkdir(exist_ok=True)
     with tarfile.open(path, "w:gz" if path.suffix == ".gz" else "w") as archive:
-        for key in keys:
-            member = tarfile.TarInfo(f"{key}.{extension}")
+        for name in (*first, *(f"{key}.{extension}" for key in keys)):
+            member = tarfile.TarInfo(name)
             member.size = len(bytes(path))
             archive.addfile(member, io.BytesIO(bytes(path)))
 
@@ -31,3 +31,28 @@ def test_archives_may_reuse_keys_or_differ_in_extensions(corpus, indexed, extens
     pack(corpus / "a/0.tar", "jpg", range(5))
     pack(corpus / "b/0.tar", extension, keys)
     assert indexed().records == 10
+
+
+@pytest.mark.parametrize("ending", ["tar", "tar.gz"])
+@pytest.mark.parametrize(
+    ("image", "label", "first"),
+    [
+        ("{}", "{}", ()),
+        ("images/{}", "labels/{}", ()),
+        ("img_{}", "gt_{}_fine", ()),
+        ("{}", "{}", ["README.md"]),
+    ],
+)
+def test_halves_show_in_any_order_and_under_any_affix(corpus, indexed, ending, image, label, first):
+    pack(corpus / f"a.{ending}", "jpg", map(image.format, range(99)), first)
+    pack(corpus / f"b.{ending}", "cls", map(label.format, reversed(range(99))), first)
+    with pytest.raises(UsageError, match="members of the same samples"):
+        indexed()
+
+
+def test_images_of_two_types_with_the_same_keys_are_joined_as_advised(corpus, indexed):
+    pack(corpus / "a.tar", "jpg", range(5))
+    pack(corpus / "b.tar", "png", range(5))  # Masks for segmentation are stored like this too.
+    with pytest.raises(UsageError, match="name each file or folder, or give --include once"):
+        indexed()
+    assert indexed(*corpus.iterdir()).records == indexed(include=["a*", "b*"]).records == 10

@@ -15,6 +15,7 @@ from samestep.data.discovery import Found
 from samestep.data.formats import FORMATS
 from samestep.data.index import Watcher, build
 from samestep.data.manifest import Manifest, check_replaceable
+from samestep.data.overlap import overlaps
 
 
 def index(
@@ -46,6 +47,12 @@ def index(
         int | None,
         typer.Option(min=0, help="Bytes to skip in token files whose header is of no known kind."),
     ] = None,
+    as_is: Annotated[
+        bool,
+        typer.Option(
+            "--as-is", help="Take tokens that only look like another type, and tars' long padding."
+        ),
+    ] = False,
     columns: Annotated[
         list[str] | None,
         typer.Option(metavar="A,B", help="Parquet or Arrow columns to read. Default: all."),
@@ -71,9 +78,10 @@ def index(
     """Index a corpus where it lies, and write its manifest. If interrupted, run it again."""
     if mix:
         options = (format, include, exclude, dtype, window, stride, header_bytes, columns, lanes)
-        if paths or any(options) or in_blocks:
+        if paths or any(options) or in_blocks or as_is:
             raise UsageError("--mix joins manifests and takes only -o. Index each source first")
-        manifest, remarks = _mix(mix, output), []
+        manifest = _mix(mix, output)
+        remarks = [f"  {remark}" for remark in overlaps(manifest, within_phases=True)]
     else:
         with _Display() as display:
             manifest = build(
@@ -89,6 +97,7 @@ def index(
                 columns=[name.strip() for names in columns or () for name in names.split(",")],
                 lanes=lanes,
                 in_blocks=in_blocks,
+                as_is=as_is,
                 jobs=jobs,
                 watcher=display,
             )

@@ -49,9 +49,11 @@ def missing(found: Found) -> Iterator[str]:
         for each in (found.paths, found.left_out)
     )
     incomplete = gaps(paths, others)
-    for series, present, runs, unit in incomplete[:SHOWN]:
+    for series, present, runs, unit, last in incomplete[:SHOWN]:
         whole = present + sum(run.stop - run.start for run in runs)
         listed = [f"{run[0]} to {run[-1]}" if run[1:] else str(run[0]) for run in runs[:SHOWN]]
+        if last:
+            listed[0] += f" (or {last}{' for 0' if runs[0][1:] else ''}, if it counts from 1)"
         more = ", ..." if runs[SHOWN:] else ""
         yield (
             f"  {_printable(series)} has {present:,} of its {whole:,} {unit}. "

@@ -81,6 +81,7 @@ def build(
     columns: Sequence[str] = (),
     lanes: int | None = None,
     in_blocks: bool = False,
+    as_is: bool = False,
     jobs: int | None = None,
     watcher: Watcher | None = None,
 ) -> Manifest:
@@ -98,7 +99,7 @@ def build(
         header_bytes=header_bytes,
         columns=chosen,
     )
-    surveyor = _checked(asked, None if in_blocks else lanes)
+    surveyor = _checked(asked, None if in_blocks else lanes, as_is)
     if found.format in formats.COLUMNAR and (keys := found.partitions[0]):
         surveyor = formats.load(replace(asked, partitions=tuple(keys)))
     inputs = survey_all(found.paths, surveyor, jobs)
@@ -120,9 +121,15 @@ def build(
     return manifest
 
 
-def _checked(asked: Layout, lanes: int | None) -> Format:
+def _checked(asked: Layout, lanes: int | None, as_is: bool) -> Format:
     format = formats.load(asked)
-    given = {**msgspec.structs.asdict(asked), "lanes": lanes, "format": None}
+    format.as_is = as_is
+    given = {
+        **msgspec.structs.asdict(asked),
+        "lanes": lanes,
+        "as_is": as_is or None,
+        "format": None,
+    }
     for option, value in given.items():
         if value is not None and option not in format.options:
             raise UsageError(f"--{option.replace('_', '-')} does not apply to {asked.format} files")

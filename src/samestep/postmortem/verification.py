@@ -50,7 +50,7 @@ class Verification(msgspec.Struct):
     # The skipped steps among those committed so far, as half-open ranges.
     skipped_steps: tuple[tuple[int, int], ...]
     edits: list[EditSummary]
-    repeats: list[str]  # Each source that holds records of an earlier phase's, under new ids.
+    repeats: list[str]  # Each source that holds records of an earlier one, under new ids.
     audited: list[Share]  # Empty if the job has never made audits.
 
 
@@ -90,7 +90,7 @@ def verify_job(
 
     def coverage() -> str:
         manifest = ledger.manifest(manifests)
-        repeats.extend(overlaps(manifest))
+        repeats.extend(overlaps(manifest, within_phases=True))
         return check_coverage(ledger, ledger.order(manifest))
 
     checks = {

@@ -4,7 +4,7 @@ A gap is only remarked on, since people also download subsets on purpose.
 """
 
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Iterator
 from itertools import pairwise
 from typing import NamedTuple
@@ -12,6 +12,7 @@ from typing import NamedTuple
 # What Spark and Hugging Face put into each file's name. It differs within one series.
 _HASH = re.compile(r"[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}|(?=\d*[a-f])[0-9a-f]{16,}")
 _NUMBER = re.compile(r"([0-9]+)((?:[-_]of[-_]([0-9]+))?)")
+_PART = re.compile(r"(\*[-_]of[-_][0-9]+[^/]*?)[-_.][0-9]+\b(?=[^/]*$)")
 
 
 class Gap(NamedTuple):
@@ -19,6 +20,7 @@ class Gap(NamedTuple):
     present: int
     missing: list[range]
     unit: str  # What a number stands for.
+    last: int | None  # What is missing in place of 0, if the series may count from 1.
 
 
 class _Series(NamedTuple):
@@ -46,12 +48,22 @@ def gaps(paths: Collection[str], left_out: Iterable[str]) -> list[Gap]:
         elif len(files) > 1 or series.total:
             placed.update(files)
             counted[series.name, series.total, "files"] = files
+    _join_parts(counted)
     found = []
     for (name, total, unit), files in counted.items():
         numbers = set(files.values())
         if (missing := _missing(numbers, total)) and not data.isdisjoint(files):
-            found.append(Gap(name, len(numbers), missing, unit))
+            found.append(Gap(name, len(numbers), missing, unit, total if 0 in missing[0] else None))
     return found
+
+
+def _join_parts(counted: defaultdict[tuple[str, int | None, str], dict[str, int]]) -> None:
+    """`t-2-of-5.1` is a part of `t-2-of-5`, unless most of the five have a `.1`."""
+    wholes = {key: (_PART.sub(r"\1", key[0]), *key[1:]) for key in counted}
+    kinds = Counter(wholes.values())
+    for key, whole in wholes.items():
+        if key != whole and kinds[whole] > 1 and 2 * len(counted[key]) <= (key[1] or 0):
+            counted[whole].update(counted.pop(key))
 
 
 def _places(path: str) -> Iterator[tuple[_Series, int]]:

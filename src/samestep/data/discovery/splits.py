@@ -9,6 +9,7 @@ from functools import cache
 from samestep.data import compression
 from samestep.data.discovery import endings
 from samestep.data.discovery.selection import Selection
+from samestep.data.formats.token_types import are_spread_alike
 
 # The words that Hugging Face's `datasets` knows, and two more.
 WORDS = {
@@ -19,6 +20,9 @@ WORDS = {
 # What a tokenizer gives beside the tokens, in arrays of the same type and shape.
 COLUMN = re.compile(r"\b(label|target|position|segment|token type|type id|offset|length)s?\b")
 OF_DOCUMENTS = re.compile(r"\b(offset|length)s?( bin| npy)?$")
+ROLE = re.compile(
+    r"(id|token|input|output|source|src|tgt|encoder|decoder|[cm]?lm|class|feature|[xy])s?"
+)
 HEADER_BYTES = 128  # NumPy's, by which the sizes of two columns may be out of proportion.
 ANY_WORD = re.compile("|".join(WORDS), re.IGNORECASE)
 WORD_BREAK = re.compile(r"[\W_]+|(?<=[a-z])(?=[A-Z])")
@@ -55,21 +59,26 @@ def check_columns(selection: Selection) -> None:
 def _may_be_a_column(selection: Selection, part: set[str], others: set[str]) -> bool:
     """Whether anything but one word suggests that these files describe the others.
 
-    A column has a number for each of their tokens, or is far smaller, with one for each row, or has
-    a name that says nothing else. `drug_labels.bin` of an unrelated size is a corpus of its own.
+    `drug_labels.bin` is a corpus of its own only if its size is unrelated to theirs, its name has a
+    subject, no name tells the two apart by a role in training, and its values are like theirs.
     """
     own, sizes = list(map(selection.size, part)), sorted(map(selection.size, others))
     if 16 * sum(own) / len(own) < sum(sizes) / len(sizes):
         return True
     if _is_in_proportion(sum(own), [sum(sizes)]) or any(_is_in_proportion(n, sizes) for n in own):
         return True
-    common = {"id", "ids"}.union(*(_parse(selection.relative(path))[1] for path in others))
+    words, common = (
+        {word for path in files for word in _parse(selection.relative(path))[1]}
+        for files in (part, others)
+    )
+    if any(map(ROLE.fullmatch, words ^ common)):
+        return True
     for path in part:
         names = [" ".join(_parse(name)[1]) for name in selection.relative(path).split(os.sep)]
         rest = COLUMN.sub("", " ".join(names)).split()
         if common.issuperset(rest) or any(map(OF_DOCUMENTS.search, names)):
             return True
-    return False
+    return not are_spread_alike(*(max(sorted(x), key=selection.size) for x in (part, others)))
 
 
 def _is_in_proportion(size: int, sizes: list[int]) -> bool:

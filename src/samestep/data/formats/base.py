@@ -69,6 +69,8 @@ class Format(ABC):
     """The options of `samestep index` that apply."""
     compressible: ClassVar[bool] = False
     """Whether a file may come compressed. Its copy is then scanned as one piece."""
+    as_is = False
+    """Whether the user vouches for files that only look unsound. Sure damage is still refused."""
 
     def __init__(self, layout: Layout) -> None:
         self.layout = layout

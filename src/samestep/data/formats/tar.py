@@ -8,13 +8,13 @@ import os
 import re
 import tarfile
 from collections.abc import Iterator, Sequence
-from typing import Any
+from typing import Any, ClassVar
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from samestep.data.formats import base
-from samestep.data.formats.base import Format, Scan, Unsound
+from samestep.data.formats.base import Format, Scan, Surveyed, Unsound
 
 NAME = re.compile(r"((?:.*/)?[^./]+)\.([^/]*)", re.DOTALL)
 METADATA = re.compile(r"__[^/]*__($|/)")
@@ -36,11 +36,15 @@ class _Sample(Struct):
 
 
 class Tar(Format):
+    options: ClassVar[tuple[str, ...]] = ("as_is",)
     compressible = True
+
+    def for_corpus(self, files: Sequence[Surveyed]) -> Format:
+        return self
 
     def scan(self, path: str, piece: int, pieces: int) -> Scan:
         try:
-            samples = _samples(path) if os.path.getsize(path) else []
+            samples = _samples(path, self.as_is) if os.path.getsize(path) else []
         except (tarfile.TarError, ValueError, OverflowError, RecursionError) as error:
             with open(path, "rb") as stream:
                 base.refuse_other_types(stream.read(32))
@@ -66,7 +70,7 @@ def _field(name: str) -> tuple[str, str] | None:
     return (parts[1], parts[2].lower()) if parts and not METADATA.match(name) else None
 
 
-def _samples(path: str) -> list[_Sample]:
+def _samples(path: str, any_padding: bool) -> list[_Sample]:
     samples: list[_Sample] = []
     with tarfile.open(path, "r:", encoding="utf-8") as archive:
         for key, extension, member in fields(archive):
@@ -81,26 +85,29 @@ def _samples(path: str) -> list[_Sample]:
             samples[-1].sizes[extension] = member.size
             samples[-1].stop = archive.offset
     _check_end(path, archive.offset)
+    if not any_padding:
+        _check_padding(os.path.getsize(path), archive.offset, len(samples))
     return samples
 
 
 def _check_end(path: str, end: int) -> None:
-    """tarfile takes a cut between members, a damaged header or a hole for the archive's end.
-
-    So only zeros may follow, and no more of them than a writer adds.
-    """
+    """tarfile takes a cut between members, a damaged header or a hole for the archive's end."""
     size = os.path.getsize(path)
-    record = max((each for each in RECORD_SIZES if size % each == 0), default=0)
-    most = 2 * tarfile.BLOCKSIZE + max(record, tarfile.RECORDSIZE)
     with open(path, "rb") as stream:
         stream.seek(end)
         chunks = iter(lambda: stream.read(1 << 20), b"")
         if size - end < tarfile.BLOCKSIZE or any(chunk.strip(b"\0") for chunk in chunks):
             raise Unsound(f"it is truncated or damaged at byte {end:,}")
-    if size - end > most:
+
+
+def _check_padding(size: int, end: int, samples: int) -> None:
+    """A tar records no length, so a tail that never arrived has the very bytes of long padding."""
+    record = max((each for each in RECORD_SIZES if size % each == 0), default=0)
+    if size - end > 2 * tarfile.BLOCKSIZE + max(record, tarfile.RECORDSIZE):
         raise Unsound(
-            f"it is truncated or damaged at byte {end:,}, or else has more padding than is usual: "
-            f"only {size - end:,} zeros follow. If `tar -t` lists all its members, cut the padding "
+            f"it is truncated or damaged at byte {end:,}, or else has more padding than is usual, "
+            f"as after `tar -A`: only {size - end:,} zeros follow. If its {samples:,} samples are "
+            "all that it should have, pass --as-is, or cut the padding "
             f"with `truncate -s {end + 2 * tarfile.BLOCKSIZE}`"
         )
 

@@ -43,6 +43,19 @@ def spread_sample(path: str, start: int) -> bytes:
         return b"".join(os.pread(stream.fileno(), _PIECE_BYTES, offset) for offset in chosen)
 
 
+def are_spread_alike(first: str, second: str) -> bool:
+    """Whether two files' numbers, of any width, are small or negative about equally often.
+
+    That shows in how many of their bytes are 0 or 255. The survey reports an unreadable file.
+    """
+    try:
+        samples = [spread_sample(path, 0) for path in (first, second)]
+    except OSError:
+        return True
+    ours, theirs = (np.array([x.count(0), x.count(255)]) / max(len(x), 1) for x in samples)
+    return bool(np.abs(ours - theirs).sum() <= 0.2 * (1 - min(ours[0], theirs[0])))
+
+
 def doubt_about_type(sample: bytes, dtype: np.dtype[Any]) -> str | None:
     """Why these bytes seem to be tokens of another type, and which type to try."""
     if dtype.kind == "f" or len(sample) < FEWEST_TOKENS * dtype.itemsize:
@@ -90,6 +103,8 @@ def _are_pairs(tokens: NDArray[Any]) -> bool:
     halves = halves[~is_padding & (halves[:, 1] != np.iinfo(halves.dtype).max)]
     if len(halves) < FEWEST_TOKENS:
         return False
+    if np.count_nonzero(halves[:, 0] > halves[:, 1].max()) > max(FEWEST_TOKENS, len(halves) / 4):
+        return False  # Neighbouring tokens would reach equally high.
     lower, upper = np.log2(halves + 1.0).mean(axis=0)
     return bool(abs(lower - upper) < 0.2 * lower)
 

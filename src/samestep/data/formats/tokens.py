@@ -25,12 +25,11 @@ BARE_FILES_SAMPLED = 100
 READ_BYTES = 1 << 18
 SURE_TOKENS = 1024
 """One file of so many tokens is enough to show that the type is wrong."""
-AS_THEY_ARE = "To take the files as they are, pass --header-bytes 0"
-WITH_A_TYPE = "If the type is right, save the tokens with numpy.save, which records it"
+AS_THEY_ARE = "To take the files as they are, pass --as-is"
 
 
 class Tokens(Format):
-    options: ClassVar[tuple[str, ...]] = ("dtype", "window", "stride", "header_bytes")
+    options: ClassVar[tuple[str, ...]] = ("dtype", "window", "stride", "header_bytes", "as_is")
 
     def __init__(self, layout: Layout) -> None:
         super().__init__(layout)
@@ -58,7 +57,7 @@ class Tokens(Format):
         )
         pieces = size * -(-window // stride) // base.PIECE_BYTES + 1
         mask = is_mask(path, header.start, needs_a_one=self.layout.header_bytes is not None)
-        if header.is_assumed and self.layout.header_bytes != 0 and not mask:
+        if header.is_assumed and self.layout.header_bytes != 0 and not (mask or self.as_is):
             _check_type(path, header)
         return Survey(layout=layout, pieces=pieces, header_bytes=header.start, is_mask=mask)
 
@@ -75,7 +74,7 @@ class Tokens(Format):
         return scanner
 
     def check_corpus(self, files: Sequence[Surveyed]) -> None:
-        if self._may_be_bare:
+        if self._may_be_bare and not self.as_is:
             _check_bare([file for file in files if not file.survey.header_bytes])
 
     def _join(self, files: Sequence[Surveyed]) -> None:
@@ -160,7 +159,7 @@ def _refuse_masks_among_tokens(files: Sequence[Surveyed]) -> None:
 def _check_type(path: str, header: Header) -> None:
     sample, dtype = spread_sample(path, header.start), header.dtype
     if len(sample) >= SURE_TOKENS * dtype.itemsize and (doubt := doubt_about_type(sample, dtype)):
-        raise Unsound(f"{doubt}. {WITH_A_TYPE if header.start else AS_THEY_ARE}")
+        raise Unsound(f"{doubt}. {AS_THEY_ARE}")
 
 
 def _check_bare(bare: Sequence[Surveyed]) -> None:
