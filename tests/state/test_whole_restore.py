@@ -154,7 +154,7 @@ def test_a_new_rank_gets_the_place_behind_a_bar_that_only_one_shows(program):
 
 
 NAMED = {
-    "a sum in C": (GATHERED, "", "sum(n for n in steps)", "_ in [0]", HELD),
+    "a sum in C": (GATHERED, "", "see(sum(n for n in steps))", "_ in [0]", HELD),
     "two waits": (WAIT, "", "next(steps); next(steps)", "_ in range(4)", HELD),
     "a count that no loop holds": (
         *("x", "", "x = enumerate(steps)\nfor _ in range(2): next(x)"),

@@ -327,7 +327,7 @@ class Carried:
             self.lost = {UNKNOWN_PYTHON: ALL_STEPS} if any(map(is_load, filter(None, data))) else {}
             return
         self._borrowed = dict.fromkeys(share.borrowed)
-        restore = Restore(self._census, roots, saved, self._first_step.may_reach)
+        restore = Restore(self._census, roots, saved, self._first_step.may_bound)
         self._of_passes = {x.label for x in (*share.own, *share.common) if not x.is_bodys}
         is_edited = share.program != self._program
         used = set(filter(None, data if share.common else data[rank : rank + 1]))

@@ -4,7 +4,7 @@ Any other change is saved, or is named as unsaved. See journal/whole-restore.md.
 
 - A *sink*, which gives the program no value, unless carried data decides whether it is made.
 - The job, its loop, and what is marked `samestep_scratch`.
-- What the handler of a signal has set.
+- What the handler of a signal has set (`flags.py`).
 - A reading of a clock (`clocks.py`), and a count that is added to the first step (`relative.py`).
 """
 
@@ -12,11 +12,10 @@ import dis
 import io
 import logging
 import threading
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from concurrent.futures import Executor, Future
-from functools import partial
 from subprocess import Popen
-from types import FunctionType, MethodType
+from types import FunctionType
 from typing import Any
 
 from samestep.state.outside.kinds import attributes_of, is_a, is_of, is_own_code, is_scratch
@@ -71,16 +70,7 @@ def is_the_jobs(item: Any, counters: set[int]) -> bool:
     return (is_ours(item) and not is_data) or is_scratch(item)
 
 
-def set_by_signals(handlers: Iterable[Any]) -> set[str]:
-    """The variables, attributes and keys. `handlers` are those that have run."""
-    return set[str]().union(*map(_set_by, handlers))
-
-
 def _set_by(function: Any) -> set[str]:
-    while type(function) in (partial, MethodType):
-        function = function.func if type(function) is partial else function.__func__
-    if type(function) is not FunctionType:
-        function = vars(type(function)).get("__call__")
     if type(function) is not FunctionType or not is_own_code(function):
         return set()
     listing = list(dis.get_instructions(code := function.__code__))

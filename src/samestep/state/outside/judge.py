@@ -3,6 +3,7 @@
 `exempt.py` has the exceptions. A cache of the step function's is saved whole, or not at all.
 """
 
+import ast
 import re
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable
@@ -15,15 +16,17 @@ from samestep.state.outside import clocks, waits
 from samestep.state.outside.census import Census
 from samestep.state.outside.changes import Change, Search
 from samestep.state.outside.effects.lost import LostEffects
-from samestep.state.outside.exempt import set_by_signals
+from samestep.state.outside.flags import Flags
 from samestep.state.outside.frames import names_read, open_loops, running_frames, temporaries
 from samestep.state.outside.interpreter import IS_KNOWN
 from samestep.state.outside.kinds import is_own_code
 from samestep.state.outside.parts.base import CANNOT_BE_SET
 from samestep.state.outside.parts.process import codes_in
 from samestep.state.outside.parts.running import FOR, LOOPS, variables
-from samestep.state.outside.relative import FirstStep, own_sources, uses_results
+from samestep.state.outside.relative import FirstStep, Term, own_sources, uses_results
+from samestep.state.outside.resolving import values_of
 from samestep.state.outside.roots import Root, stack_of, waiting_frames
+from samestep.system.own_code import is_own
 
 
 class Judge:
@@ -53,13 +56,14 @@ class Judge:
 
     def exempt(self, search: Search, is_timing: Callable[[str], bool]) -> None:
         """Takes out what a new process keeps as its own."""
-        flags, counts = set_by_signals(self._handlers()), self._first_step.attributes
+        flags, counts = Flags(self._handlers()), self._first_step.attributes
 
-        def is_own(change: Change) -> bool:
-            is_count = len(change.path) > 1 and type(change.node) is int and change.word in counts
-            return is_count or change.word in flags
+        def stays(change: Change) -> bool:
+            owner = search.owners[change.path][0]
+            is_count = type(change.node) is int and _are_of(counts.get(change.word, ()), owner)
+            return is_count or flags.has(owner, change.key, search.items[change.label])
 
-        search.changes = [each for each in search.changes if not is_own(each)]
+        search.changes = [each for each in search.changes if not stays(each)]
         for change in (each for each in search.changes if each.first_reading):
             change.is_quiet |= clocks.has_passed(search.items[change.label]) or is_timing(
                 change.name
@@ -123,7 +127,12 @@ class Judge:
         if self._has_moved:
             self.place = [Change(WAIT, (WAIT,), "", waits.mark_of(now), is_quiet=True)]
         if joined := self._first_step.joined:
-            counts = {each.word: each.name for each in search.changes if type(each.node) is int}
+            counts = {
+                x.word: x.name
+                for x in search.changes
+                if type(x.node) is int
+                if _are_of(self._first_step.terms(x.word), search.owners[x.path][0]) is not False
+            }
             for frame in (
                 own if any(x.name.startswith("the count in") for x in search.changes) else ()
             ):
@@ -168,3 +177,20 @@ class Judge:
                 for code in codes_in(value.__code__):
                     found[value.__name__].update(code.co_names, code.co_freevars)
         return found
+
+
+def _are_of(terms: Iterable[Term], owner: Any) -> bool | None:
+    """Whether one of these is an attribute or a key of that object. None if that does not show."""
+    is_known = True
+    for node, home in terms:
+        frames = [each for each in running_frames() if is_own(each.f_code)]
+        scopes = [x for each in frames for x in (variables(each), each.f_globals)]
+        outer = getattr(node, "value", ast.Pass())
+        is_method = home and getattr(outer, "id", "") == "self"
+        found = values_of(outer, scopes)
+        if is_method and not found and home in (each.__name__ for each in type(owner).__mro__):
+            return True
+        if any(each is owner for each in found):
+            return True
+        is_known &= bool(found or is_method)
+    return False if is_known else None

@@ -93,22 +93,24 @@ class Bases:
     def _inputs(self, owner: Any, known: Known, key: str) -> int:
         if not is_a(found := getattr_static(type(owner), key, None), cached_property):
             return 0
-        names = list(found.func.__code__.co_names)
+        names, texts = list(found.func.__code__.co_names), list(found.func.__code__.co_consts)
         for name in names:
             inner = getattr_static(type(owner), name, None)
             called = (
                 [inner.func] if is_a(inner, cached_property) else reached_from(type(owner), name)
             )
             names += sorted({x for each in called for x in each.__code__.co_names} - {*names})
+            texts += (x for each in called for x in each.__code__.co_consts)
+        keys = sorted({f"[{each}" for each in texts + names if type(each) is str})
         roots = self._census.roots.values()
         scopes = [known, *(x for x in roots if type(x.kind) in (running.Frame, objects.Globals))]
         marks = []
         for scope in scopes:
-            for mark in (scope.marks[name] for name in sorted(names) if name in scope.marks):
+            for mark in (scope.marks[name] for name in sorted(names) + keys if name in scope.marks):
                 marks.append(mark)
                 inner = mark if type(mark) is list else ()
                 scopes += (x for x in inner if type(x) is Known and x not in scopes)
-        return _digest([_digest(x, int(_is_container(x))) for x in marks], 0) or 1
+        return _digest([_digest(x, int(_is_read_whole(x, keys))) for x in marks], 0) or 1
 
 
 def credential_in(known: Known, key: str) -> str | None:
@@ -116,8 +118,10 @@ def credential_in(known: Known, key: str) -> str | None:
     return known.kind.first_credential(key) if type(known.kind) is process.Process else None
 
 
-def _is_container(mark: Any) -> bool:
-    return type(mark[0]) is Known and containers.is_container(mark[0].kind)
+def _is_read_whole(mark: Any, keys: list[str]) -> bool:
+    """Whether it is a container, of which the code names no key."""
+    is_container = type(mark[0]) is Known and containers.is_container(mark[0].kind)
+    return is_container and mark[0].marks.keys().isdisjoint(keys)
 
 
 def _identity(item: Known) -> int:
@@ -165,7 +169,7 @@ def _taken(source: Any, index: int) -> int | None:
 
 
 def merged(
-    owner: Any, key: str, item: Any, theirs: Any, ours: Any, is_relative: Callable[[str], bool]
+    owner: Any, key: str, item: Any, theirs: Any, ours: Any, is_relative: Callable[[str, int], bool]
 ) -> Any:
     """What to set, given the two first shapes. Raises `CannotSave`.
 
@@ -188,11 +192,12 @@ def merged(
 
 
 def _range(
-    rest: range, first: range | None, ours: range, is_relative: Callable[[str], bool]
+    rest: range, first: range | None, ours: range, is_relative: Callable[[str, int], bool]
 ) -> range:
     if ours.step != rest.step:
         raise CannotSave
-    if first is not None and first.start == ours.start and not is_relative("range"):
+    is_alike = first is not None and first.start == ours.start
+    if is_alike and not is_relative("range", len(first or ()) - len(ours)):
         return range(rest.start, ours.stop, rest.step)
     if ours.stop == rest.stop or len(ours) == len(
         rest
@@ -203,11 +208,11 @@ def _range(
     return ours
 
 
-def _slice(numbers: Any, first: Any, ours: Any, is_relative: Callable[[str], bool]) -> Any:
+def _slice(numbers: Any, first: Any, ours: Any, is_relative: Callable[[str, int], bool]) -> Any:
     following, stop, step, taken = numbers
     if first and first[1] == ours[1]:
         return numbers
-    if first and first[1] == stop and not is_relative("islice"):
+    if first and first[1] == stop and not is_relative("islice", first[1] - ours[1]):
         return following, ours[1], step, taken
     if ours[1] not in (-1, stop, stop - taken + ours[3]):  # The last has as many items left.
         raise CannotSave

@@ -19,6 +19,7 @@ from samestep.system.own_code import is_own, is_own_file
 
 _FUNCTIONS = ast.FunctionDef, ast.AsyncFunctionDef
 Place = tuple[ast.AST | None, str]  # A variable with its scope, or an attribute or key with none.
+Term = tuple[ast.AST, str]  # An expression, with the name of the class in which it stands.
 
 
 def _running() -> list[CodeType]:
@@ -54,19 +55,21 @@ class FirstStep:
     def __init__(self) -> None:
         codes = _running()
         self.counts: dict[CodeType, frozenset[str]] = {}  # By function, the variables added to it,
-        self.attributes: set[str] = set()  # and the attributes and keys.
+        self.attributes: dict[str, list[Term]] = defaultdict(list)  # and the attributes and keys.
         self._nodes: list[ast.AST] = []
-        self._firsts: set[str] = set()
-        if not any("first_step" in _source(code) for code in codes):
+        self._firsts, self._texts = {"first_step"}, set(map(_source, codes))
+        if not any("first_step" in text for text in self._texts):
             return
-        files, firsts = [scopes_in(text) for text in {*map(_source, codes)}], _follow(codes)
+        files, firsts = [scopes_in(text) for text in self._texts], _follow(codes)
         self._nodes = [node for scopes in files for node in ast.walk(scopes[0])]
         self._firsts, added = {name for _, name in firsts}, set[Place]()
         for scope, module in ((scope, each[0]) for each in files for scope in each.values()):
             for node in nodes_of(scope):
                 terms = {place_of(each, scope, module) for each in _terms(node)}
                 added |= terms - firsts if terms & firsts else set()
-        self.attributes = {name for scope, name in added if name and scope is None}
+                for each in _terms(node) if terms & firsts else ():
+                    if (place := place_of(each, scope, module)) not in firsts and not place[0]:
+                        self.attributes[place[1]].append(self._term(each))
         for code in codes:
             line = 0 if code.co_name == "<module>" else code.co_firstlineno
             own = scopes_in(_source(code)).get(line)
@@ -75,7 +78,7 @@ class FirstStep:
     @cached_property
     def joined(self) -> set[tuple[str, str]]:
         """Each word that is computed from it, with each other that arithmetic joins to that."""
-        firsts, found = self._spread(_operands), set[tuple[str, str]]()
+        firsts, found = self._spread(_operands, self._nodes), set[tuple[str, str]]()
         totals = set[str]()  # A count of all steps, less the first, gives this process's.
         for node in (each for each in self._nodes if type(each) is ast.BinOp):
             left, right = _operands(node.left), _operands(node.right)
@@ -85,10 +88,33 @@ class FirstStep:
             found.update(() if is_since else product(right & firsts, left - firsts))
         return {pair for pair in found if pair[1] not in totals}
 
+    def terms(self, word: str) -> list[Term]:
+        """Those with this last word that arithmetic may join to it."""
+        return self._joined_terms.get(word, [])
+
+    @cached_property
+    def _joined_terms(self) -> dict[str, list[Term]]:
+        firsts, found = {first for first, _ in self.joined}, defaultdict(list)
+        sums = (x for x in self._nodes if type(x) is ast.BinOp and _operands(x) & firsts)
+        for node in filter(_word, {x for each in sums for x in ast.walk(each)}):
+            found[_word(node)].append(self._term(node))
+        return found
+
+    def _term(self, node: ast.AST) -> Term:
+        classes = (x for x in self._nodes if type(x) is ast.ClassDef and node in ast.walk(x))
+        return node, next((each.name for each in classes), "")
+
+    def may_bound(self, function: str, shorter_by: int) -> bool:
+        """Whether it may be why a `range` or an `islice` has another bound than the saver's."""
+        heads = (x.iter for x in self._all_nodes if isinstance(x, ast.For | ast.comprehension))
+        is_in_a_head = any(_words(each) & self._swayed for each in heads)
+        is_read = any(_word(each) == "first_step" for each in self._all_nodes)
+        return (shorter_by > 0 and is_read) or is_in_a_head or self.may_reach(function)
+
     def may_reach(self, function: str) -> bool:
         """Whether it may go into a call of this function."""
-        calls = (x for x in self._nodes if type(x) is ast.Call and _word(x.func) == function)
-        return any(_words(call) & self._swayed for call in calls)
+        calls = (each for each in self._all_nodes if type(each) is ast.Call)
+        return any(_words(x) & self._swayed for x in calls if _word(x.func).endswith(function))
 
     @property
     def may_choose(self) -> bool:
@@ -99,12 +125,22 @@ class FirstStep:
 
     @cached_property
     def _swayed(self) -> set[str]:
-        return self._spread(_words)
+        return self._spread(_words, self._all_nodes)
 
-    def _spread(self, words: Callable[[ast.AST], set[str]]) -> set[str]:
+    @cached_property
+    def _all_nodes(self) -> list[ast.AST]:
+        """With those of any other file of the program's that names it."""
+        others = [text for text in own_sources().values() if "first_step" in text]
+        texts = {*others, *self._texts} if others or self._nodes else ()
+        return [node for text in texts for node in ast.walk(scopes_in(text)[0])]
+
+    def _spread(self, words: Callable[[ast.AST], set[str]], nodes: list[ast.AST]) -> set[str]:
         flows: list[tuple[str, set[str]]] = []
-        for node in self._nodes:
+        for node in nodes:
             match node:
+                case ast.FunctionDef(name):
+                    results = (x.value for x in nodes_of(node) if type(x) is ast.Return)
+                    flows += ((name, words(each)) for each in results if each)
                 case ast.Assign([ast.Tuple(targets)], ast.Tuple(values)):
                     flows += zip(map(_word, targets), map(words, values), strict=False)
                 case ast.Assign([ast.Tuple(targets)], value) | ast.Assign(targets, value):
@@ -239,6 +275,13 @@ def own_sources() -> dict[str, str]:
     files = {x: each for each in modules if type(x := each.get("__file__")) is str}
     own = (x for x in files if x.endswith(".py") and is_own_file(x))
     return {x: "".join(linecache.getlines(x, files[x])) for x in own}
+
+
+def scopes_of(code: CodeType, scopes: dict[int, ast.AST]) -> list[ast.AST]:
+    line = 0 if code.co_name == "<module>" else code.co_firstlineno
+    if code.co_name == "<lambda>":
+        return [x for x in ast.walk(scopes[0]) if type(x) is ast.Lambda and x.lineno == line]
+    return [scopes[line]] if line in scopes else []
 
 
 def _source(code: CodeType) -> str:

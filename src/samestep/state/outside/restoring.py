@@ -155,7 +155,7 @@ class Restore:
         census: Census,
         roots: dict[str, Root],
         saved: Saved,
-        is_relative: Callable[[str], bool] = bool,
+        is_relative: Callable[[str, int], bool] = lambda *_: True,
     ) -> None:
         self.restored: set[str] = set()
         self.failed: set[str] = set()

@@ -19,7 +19,7 @@ from samestep.state.outside.foresight.tallies import tallies_in
 from samestep.state.outside.foresight.targets import Targets, classes_of
 from samestep.state.outside.kinds import has_state_dict, is_own_code
 from samestep.state.outside.parts import containers, objects, running
-from samestep.state.outside.relative import nodes_of, own_sources, scopes_in
+from samestep.state.outside.relative import nodes_of, own_sources, scopes_in, scopes_of
 
 _MOST_CHARACTERS = 500_000  # Of source. The files of the loop and the step function always count.
 _CHANGING = {
@@ -55,12 +55,12 @@ class Foresight:
         self._loops: list[ast.AST] = []
         self._off: dict[ast.AST, Any] = {}
         for code, line, known, off in waits:
-            for scope in _scopes_of(code, files[code.co_filename]):
+            for scope in scopes_of(code, files[code.co_filename]):
                 self._frames[scope] = known
                 loops = (x for x in nodes_of(scope) if isinstance(x, ast.For | ast.While))
                 self._loops += [x for x in loops if x.lineno <= line <= (x.end_lineno or 0)][:1]
                 self._off.update(staying_off(self._source, scope, off, self._loops))
-        self._bodies = {x for code in bodies for x in _scopes_of(code, files[code.co_filename])}
+        self._bodies = {x for code in bodies for x in scopes_of(code, files[code.co_filename])}
         self._bodies -= self._frames.keys()
 
     def names(self, rank: int, size: int, wanted: Collection[str]) -> set[str]:
@@ -157,13 +157,6 @@ def _has_attribute(owner: Known, name: str) -> bool:
     if not has_state_dict(owner.form[0]):
         return not owner.was_held
     return name in owner.marks and any(map(is_own_code, owner.form[0].__mro__))
-
-
-def _scopes_of(code: CodeType, scopes: dict[int, ast.AST]) -> list[ast.AST]:
-    line = 0 if code.co_name == "<module>" else code.co_firstlineno
-    if code.co_name == "<lambda>":
-        return [x for x in ast.walk(scopes[0]) if type(x) is ast.Lambda and x.lineno == line]
-    return [scopes[line]] if line in scopes else []
 
 
 def _name_of(node: ast.AST) -> str:

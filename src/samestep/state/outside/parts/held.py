@@ -6,7 +6,9 @@ See journal/bugs/unseen-data-lost-at-resume.md.
 """
 
 import fcntl
+import linecache
 import os
+import re
 import stat
 import weakref
 from collections.abc import Iterator, MutableMapping
@@ -28,7 +30,7 @@ from typing import Any
 
 from samestep.state.outside.encoding import is_resource, native_base
 from samestep.state.outside.interpreter import ABSENT
-from samestep.state.outside.kinds import attributes_of, is_a, is_scratch
+from samestep.state.outside.kinds import attributes_of, is_a, is_of, is_scratch
 from samestep.state.outside.parts import containers, kind_of
 from samestep.state.outside.parts.base import BASES, MOST_ITEMS, PLACE, Items, Kind, Parts
 from samestep.state.outside.parts.objects import named, set_attribute
@@ -56,11 +58,14 @@ class Named(Kind):
 
     def find(self, stack: Stack) -> Any:
         """`ABSENT` once the name stands for something else."""
-        found = ABSENT
-        for frame in stack.frames[self._depth : self._depth + 1]:
-            found = _along(frame.f_globals | variables(frame), self.name)[-1]
+        found = self._now(stack)
         is_alive = self._first is None or self._first() is not None
         return found if is_alive and _identity(found) == self._identity else ABSENT
+
+    def _now(self, stack: Stack) -> Any:
+        for frame in stack.frames[self._depth : self._depth + 1]:
+            return _along(frame.f_globals | variables(frame), self.name)[-1]
+        return ABSENT
 
 
 class Table(Named):
@@ -79,6 +84,24 @@ class Descriptor(Named):
 
     def put(self, value: Stack, key: str, item: Any) -> None:
         os.lseek(self.find(value), item, os.SEEK_SET)
+
+
+class Bar(Named):
+    """One that the program advances itself, and whose count it reads. Each epoch may have one."""
+
+    def find(self, stack: Stack) -> Any:
+        return self._now(stack)
+
+    def read(self, value: Stack, saved: Saved) -> Parts:
+        return Parts({"n": bar.n} if _is_advanced_by_hand(bar := self.find(value)) else {})
+
+    def put(self, value: Stack, key: str, item: Any) -> None:
+        bar = self.find(value)
+        bar.n = bar.last_print_n = bar.initial = item
+
+
+def _is_advanced_by_hand(value: Any) -> bool:
+    return is_of(value, "tqdm", "tqdm") and attributes_of(value).get("iterable", ()) is None
 
 
 class Object(Named):
@@ -127,6 +150,12 @@ def find_held(stack: Stack) -> dict[str, Named]:
                 key = f"{_HELD}{'.'.join(name)} in {frame.f_code.co_qualname}"
                 found[key] = kind(depth, name, value)
             seen.add(id(value))
+        read = re.findall(r"\b(\w+)\.n\b", "".join(linecache.getlines(frame.f_code.co_filename)))
+        for name in sorted(
+            {x[: x.index(word) + 1] for word in {*read} for x in names if word in x}
+        ):
+            if _is_advanced_by_hand(bar := _along(frame.f_globals | variables(frame), name)[-1]):
+                found[f"{_HELD}{'.'.join(name)}.n"] = Bar(depth, name, bar)
     return found
 
 

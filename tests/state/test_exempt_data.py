@@ -1,0 +1,76 @@
+"""A resumed process keeps its own of a few values, and of none that only shares their name."""
+
+import pytest
+
+from samestep.state.outside.carried import Carried
+from tests.state.test_restored_data import HELD, program
+
+__all__ = ["program"]
+
+LEFT = "def left(job): return N - job.first_step"
+STEPS_LEFT = {
+    "a function's result": (LEFT, "see(next(steps))", "_ in range(left(job))", HELD),
+    "a slice": (LEFT, "see(n)", "n in itertools.islice(job.steps(), left(job))"),
+    "another name": ("many = range", "see(next(steps))", "_ in many(N - job.first_step)", HELD),
+}
+
+
+@pytest.mark.parametrize("case", STEPS_LEFT)
+def test_a_bound_from_the_first_step_is_no_edit(program, case):
+    unbroken = program.write(*STEPS_LEFT[case]).run(N=5)
+    assert program.run(unbroken, 3, N=5).seen == {3: ["(3,)"], 4: ["(4,)"]}
+    assert program.run(unbroken, 3, N=9).carried.lost
+
+
+NAMESAKES = "a, b = argparse.Namespace(k=9), argparse.Namespace(k=0)"
+
+
+@pytest.mark.parametrize("use", ["job.first_step + a.k", "job.first_step * a.k"])
+def test_a_namesake_of_what_is_added_to_the_first_step_is_restored(program, use):
+    program.write(NAMESAKES, f"b.k += 1; see(b.k); {use}").assert_resumes()
+
+
+def test_a_cached_property_may_read_one_key_of_settings_that_differ(program):
+    before = """
+        class A:
+            @functools.cached_property
+            def x(self): return self.settings["scale"] * state["w"][0]
+        a = A(); a.settings = {"scale": 2, "run": time.time_ns()}
+    """
+    program.write(before, "see(n, a.x)").assert_resumes()
+
+
+def test_the_count_of_a_bar_that_the_program_reads_is_restored(program):
+    pytest.importorskip("tqdm")
+    before = "from tqdm import tqdm; tqdm.monitor_interval = 0; bar = tqdm(total=99)"
+    program.write(before, "bar.update(2); see(bar.n)").assert_resumes()
+    assert program.write(before, "bar.update(2)").run().data[3] == b""
+
+
+HANDLERS = {  # Each with the flag that it sets.
+    "a global": ("def f(): global flag; flag = True", "globals().get('flag')"),
+    "a cell": (
+        "def make(k):\n  def f(): nonlocal k; k = 1\n  return f, lambda: k\nf, g = make(0)",
+        "g()",
+    ),
+    "a method": ("class A:\n  def f(self): self.k = 1\nx = A(); x.k = 0; f = x.f", "x.k"),
+    "a key": ("x = {'k': 0}\ndef f(): x['k'] = k", "x['k']"),
+    "a report": ("x = {}\ndef f(): x.update(k=k, rows=len(rows))", "x.get('k')"),
+    "setattr": ("x = argparse.Namespace(k=0); f = lambda: setattr(x, 'k', 1)", "x.k"),
+    "an argument": ("x = {'k': 0}\ndef g(y): y['k'] = 1\nf = functools.partial(g, x)", "x['k']"),
+    "an alias": ("x = {'k': False}\ndef f(): y = x; y['k'] = True", "x['k']"),
+    "an item": ("x = [False]\ndef f(): x[0] = True", "x[0]"),
+    "lists": ("x = []\ndef f(): x.append('signal'); rows.append('signal')", "x"),
+}
+
+
+@pytest.mark.parametrize("case", HANDLERS)
+def test_only_what_the_handler_of_a_signal_has_set_begins_afresh(program, case, monkeypatch):
+    handler, flag = HANDLERS[case]
+    ran = type("Ran", (list,), {"samestep_scratch": True})()
+    monkeypatch.setitem(Carried.__init__.__kwdefaults__, "handlers", lambda: ran)
+    inside = f"k += 1; rows.append(n / 2)\nif n == 1: f(); ran.append(f)\nsee(k, rows, not {flag})"
+    unbroken = program.write(f"k, rows = 0, []\n{handler}", inside).run(ran=ran)
+    ran.clear()
+    assert unbroken.seen[8][0].endswith("False)")
+    assert program.run(unbroken, 3, ran=ran).seen[8] == [unbroken.seen[8][0][:-6] + "True)"]
