@@ -44,6 +44,17 @@ def test_a_recipe_learns_and_keeps_its_bits_through_a_kill_and_a_resume(shell, r
     assert "the program carries" not in first.err + second.err
 
 
+@needs("lightning")
+def test_a_lightning_module_sees_the_counters_that_its_own_trainer_would_give(shell):
+    head = "    def training_step(self, batch, batch_idx):\n"
+    shows = "        print('at', self.training, self.global_step, self.current_epoch, batch_idx)\n"
+    (shell.folder / "train.py").write_text(LIGHTNING.replace(head, head + shows))
+    seen = set(re.findall("at (.*)", shell.run("run", "--dir", "run", "train.py").out))
+    expected = {f"True {step} {step // 8} {step % 8}" for step in range(40)}
+    assert {each for each in seen if each.startswith("True")} == expected
+    assert {f"False {8 * (epoch + 1)} {epoch} 0" for epoch in range(5)} <= seen
+
+
 @needs("peft")
 def test_the_trainer_example_runs_with_no_launcher_too_and_so_does_its_callback(shell):
     (shell.folder / "train.py").write_text(TRAINER)

@@ -69,7 +69,7 @@ class Trainer(TrainerMixin, transformers.Trainer):
 torch.manual_seed({seed})
 data = [{{"x": [each / 8, 1.0]}} for each in range(16)]
 args = transformers.TrainingArguments(max_steps=12, learning_rate=0.1, save_strategy="no")
-Trainer(Model(2, 1), args, train_dataset=data, slots=2, callbacks=[Average, Dies]).train()
+Trainer(Model(2, 1), args, None, data, data, slots=2, callbacks=[Average, Dies]).train()
 """
 
 
@@ -104,6 +104,96 @@ def test_a_copy_of_weights_that_rank_0_did_not_have_is_refused(shell):
     program = PROGRAM.format(callback=AVERAGE, seed='int(os.environ["RANK"])')
     (shell.folder / "train.py").write_text(program)
     assert "Average made tensors before" in run(shell, "--workers", 2, code=2).err
+
+
+BASELINE = """
+class Average(transformers.TrainerCallback):
+    def on_init_end(self, args, *_, **__):
+        args.eval_on_start = True
+
+    def on_evaluate(self, *_, model, **__):
+        self.first = model.weight.tolist()
+
+    def on_train_end(self, *_, **__):
+        print("kept", self.first)
+"""
+
+
+def test_eval_on_start_has_the_jobs_first_weights_in_every_process_with_no_seed(shell):
+    (shell.folder / "train.py").write_text(PROGRAM.format(callback=BASELINE, seed="torch.seed()"))
+    (shell.folder / "kill").touch()
+    first, second = re.findall("kept (.*)", run(shell, "--workers", 2).out)
+    assert not (shell.folder / "kill").exists()
+    assert first == second
+
+
+REPLACES = """
+class Average(transformers.TrainerCallback):
+    def on_epoch_end(self, *_, model, **__):
+        Trainer.in_training["trainer"].optimizer = torch.optim.SGD(model.parameters())
+"""
+
+
+def test_a_replaced_optimizer_is_refused_by_name(shell):
+    (shell.folder / "train.py").write_text(PROGRAM.format(callback=REPLACES, seed=0))
+    assert "a new trainer.optimizer cannot be honoured" in run(shell, code=2).err
+
+
+BUFFERS = """
+class Average(transformers.integrations.WandbCallback):
+    def __init__(self):
+        self.steps = set()
+
+    def on_train_begin(self, *_, **__):
+        pass
+
+    def on_init_end(self, args, *_, **__):
+        args.logging_steps = 1
+
+    def on_log(self, args, state, control, logs, **_):
+        self.steps |= {state.global_step} if "loss" in logs else set()
+
+    def on_train_end(self, *_, **__):
+        print("kept", sorted(self.steps))
+"""
+
+
+def test_a_logger_that_keeps_rows_in_memory_gets_them_again_after_a_kill(shell):
+    (shell.folder / "train.py").write_text(PROGRAM.format(callback=BUFFERS, seed=0))
+    (shell.folder / "kill").touch()
+    assert json.loads(kept(run(shell, "--workers", 3))) == list(range(1, 13))
+    assert not (shell.folder / "kill").exists()
+
+
+ADALORA = """
+import peft, torch, transformers
+from samestep.transformers import TrainerMixin
+
+class Allocates(transformers.TrainerCallback):
+    def on_optimizer_step(self, args, state, control, model, **_):
+        model.base_model.update_and_allocate(state.global_step)
+
+class Trainer(TrainerMixin, transformers.Trainer):
+    pass
+
+transformers.set_seed(0)
+config = transformers.LlamaConfig(
+    vocab_size=24, hidden_size=8, intermediate_size=8, num_hidden_layers=1, num_attention_heads=1
+)
+lora = peft.AdaLoraConfig(init_r=4, target_r=2, tinit=1, tfinal=1, total_step=12)
+model = peft.get_peft_model(transformers.LlamaForCausalLM(config), lora)
+data = [dict.fromkeys(["input_ids", "labels"], list(range(n, n + 8))) for n in range(16)]
+args = transformers.TrainingArguments(max_steps=8, learning_rate=0.1, save_strategy="no")
+Trainer(model, args, train_dataset=data, slots=2, callbacks=[Allocates]).train()
+print("kept", [x.sum().item() for x in model.base_model.rankallocator.exp_avg_ipt.values()])
+"""
+
+
+@pytest.mark.skipif(not find_spec("peft"), reason="it needs PEFT")
+def test_the_scores_of_adalora_survive_a_resume(shell):
+    (shell.folder / "train.py").write_text(ADALORA)
+    run(shell, "--until", 5, code=75)
+    assert kept(run(shell)) == kept(run(shell, folder="alone")) != "[]"
 
 
 # One process makes several checks, since its imports take most of the time.

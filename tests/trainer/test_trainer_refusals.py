@@ -1,6 +1,8 @@
 """What `TrainerMixin` cannot honour is refused by name, before any job is joined."""
 
 import dataclasses
+import inspect
+import re
 import sys
 
 import pytest
@@ -12,7 +14,7 @@ torch = pytest.importorskip("torch")
 pytest.importorskip("accelerate")
 transformers = pytest.importorskip("transformers", minversion="5.3")
 
-from samestep.transformers import TrainerMixin, arguments, version  # noqa: E402
+from samestep.transformers import TrainerMixin, arguments, hooks, slots, training, version  # noqa: E402
 
 
 class Trainer(TrainerMixin, transformers.Trainer):
@@ -40,6 +42,38 @@ def test_every_field_of_the_installed_libraries_has_one_verdict():
     assert len(fields) > 100
     assert fields - set(listed) == set()
     assert len(listed) == len(set(listed))
+
+
+# The stock loop calls these only for its messages, or for an argument that is refused.
+NOT_NEEDED = """
+    get_sp_size get_total_train_batch_size num_examples _update_auto_batch_size
+    _load_from_checkpoint _load_optimizer_and_scheduler _load_scaler _load_rng_state
+    _load_callback_state get_resumed_dataloader _issue_warnings_after_load
+    _sync_replicated_trainable_parameters _defer_fsdp_gradient_reduction _has_mixed_mesh_grads
+    _mixed_mesh_grad_norm _finish_current_push _push_from_checkpoint
+"""
+
+
+def named_in(pattern, *code):
+    return set(re.findall(pattern, "".join(map(inspect.getsource, code))))
+
+
+def test_every_method_and_event_of_the_stock_loop_is_honoured_or_refused():
+    stock = vars(transformers.Trainer)
+    loop = [stock[name] for name in hooks.NOT_CALLED]
+    called = named_in(r"self\.(\w+)", *loop)
+    methods = {name for name in called if inspect.isfunction(stock.get(name))}
+    honoured = named_in(r"trainer\.(\w+)\(", training, training.Progress, training.Exports, slots)
+    honoured |= vars(TrainerMixin).keys()
+    assert methods - honoured - hooks.NOT_CALLED.keys() == set(NOT_NEEDED.split())
+    fired = named_in(r'_fire\("(\w+)', training)
+    assert named_in(r"callback_handler\.(on_\w+)", *loop) == fired | {"on_substep_end"}
+
+
+def test_every_flag_of_the_control_is_read():
+    """A new field of `TrainerState` needs no verdict, since all of that is carried."""
+    flags = {each.name for each in dataclasses.fields(transformers.TrainerControl)}
+    assert flags == named_in(r"trainer\.control\.(\w+)", training)
 
 
 @pytest.mark.parametrize(
@@ -88,11 +122,32 @@ def test_a_new_field_is_refused_only_if_it_is_the_librarys_and_is_set():
         with_field("transformers.training_args", 1)
 
 
-@pytest.mark.parametrize("method", ["training_step", "get_train_dataloader", "_get_train_sampler"])
+@pytest.mark.parametrize(
+    "method",
+    [
+        "training_step",
+        "get_train_dataloader",
+        "_get_train_sampler",
+        "create_optimizer_and_scheduler",
+    ],
+)
 def test_a_method_that_would_not_be_called_is_refused(method):
     own = type("Own", (transformers.Trainer,), {method: lambda *_: None})
     with pytest.raises(UsageError, match=f"Own.{method} cannot be honoured"):
         make(type("Ported", (TrainerMixin, own), {})).train()
+
+
+def test_a_sampler_that_is_assigned_or_chosen_in_a_private_method_is_refused():
+    class InOrder(Trainer):
+        def _get_dataloader(self, **options):
+            return super()._get_dataloader(**options | {"sampler_fn": None})
+
+    with pytest.raises(UsageError, match=r"sampler \(SequentialSampler\)"):
+        make(InOrder).train()
+    trainer = make()
+    trainer.get_train_dataloader = lambda: None
+    with pytest.raises(UsageError, match=r"trainer\.get_train_dataloader cannot be honoured"):
+        trainer.train()
 
 
 @pytest.mark.parametrize(

@@ -16,9 +16,11 @@ from torch import nn
 from transformers import PreTrainedTokenizerBase
 
 from samestep.state.holders import LONGEST_ATTRIBUTE
-from samestep.state.outside.kinds import has_state_dict, is_own_code, is_scratch
+from samestep.state.outside.kinds import has_state_dict, is_a, is_own_code, is_scratch
 from samestep.state.tree import is_array
+from samestep.transformers.callbacks import own_methods
 from samestep.transformers.progress import OF_STATE, Progress
+from samestep.worker.function_digests import walk_from
 
 # `Progress` restores these, or they depend on the rank.
 _NOT_OF_STATE = {*OF_STATE, "log_history", "best_model_checkpoint", "is_world_process_zero"}
@@ -26,6 +28,8 @@ _NOT_OF_STATE = {*OF_STATE, "log_history", "best_model_checkpoint", "is_world_pr
 _OF_SAVING = {"architectures", "dtype", "transformers_version", "auto_map"}
 _OF_SAVING |= {"base_model_name_or_path", "auto_mapping"}
 _NOT_MIRRORED = {*_OF_SAVING, "_fingerprint", "distributed_state"}
+# A tokenizer's other attributes change with its last call.
+_OF_TOKENIZER = {"model_max_length", "padding_side", "truncation_side", "chat_template"}
 _NO_DATA = type, ModuleType, FunctionType, MethodType, Enum, UserDict, PreTrainedTokenizerBase
 _LIBRARIES = "transformers.", "peft.", "trl.", "torch.utils.data.", "datasets.arrow_dataset"
 _CALLBACKS, _HISTORY = "callback_handler.callbacks", "state.log_history"
@@ -42,6 +46,7 @@ class Belongings:
         roots |= {"data_collator": trainer.data_collator, "collate_fn": loader.collate_fn}
         roots |= {"train_dataset": loader.dataset, "eval_dataset": trainer.eval_dataset}
         self._owners = dict(_of_libraries(roots, trainer))
+        self._tokenizers = tokenizers_of(trainer, loader)
         self._first_callbacks = list(trainer.callback_handler.callbacks)
         self._is_new = True
         self.mirrors = SimpleNamespace(**{name: {} for name, _, _ in self._tables()})
@@ -69,13 +74,23 @@ class Belongings:
             self._first_callbacks[x] if type(x) is int else x for x in self._mirrors[_CALLBACKS]
         ]
         self._history.carried = lines = self._mirrors[_HISTORY]
-        if lines:
-            self._trainer.state.log_history = list(map(json.loads, lines))
+        if lines is not None:
+            self._trainer.state.log_history[:] = map(json.loads, lines)
 
     def _tables(self) -> Iterator[tuple[str, dict[str, Any], set[str]]]:
         yield "state", vars(self._trainer.state), _NOT_OF_STATE
         for name, owner in self._owners.items():
             yield name, vars(owner), _NOT_MIRRORED
+        for at, each in enumerate(self._tokenizers):
+            yield f"tokenizer{at or ''}", vars(each), vars(each).keys() - _OF_TOKENIZER
+
+
+def tokenizers_of(trainer: Any, loader: Any) -> list[Any]:
+    """Those that the data set, the collator or the trainer holds, or that their code names."""
+    owners = [trainer.processing_class, trainer.data_collator, loader.dataset]
+    owners += (x for each in owners[:] for x in getattr(each, "__dict__", {}).values())
+    found = walk_from([own_methods(owners), owners]).objects.values()
+    return [each for each in found if is_a(each, PreTrainedTokenizerBase)]
 
 
 def _copy(source: dict[str, Any], target: dict[str, Any], left_out: set[str]) -> None:

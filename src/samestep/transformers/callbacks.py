@@ -8,6 +8,7 @@ from types import FunctionType
 from typing import Any
 
 from transformers import TrainerCallback
+from transformers.trainer_callback import ExportableState
 
 from samestep.core.errors import UsageError
 from samestep.state.digest import digests
@@ -61,15 +62,24 @@ class EarlyCopies:
         self._trainer, self._deeds = trainer, list[str]()
         self._had = self._arrays()
 
-    def note(self) -> None:
-        trainer, now = self._trainer, self._arrays().items()
+    def may_change_state(self) -> bool:
+        """Whether an evaluation's result may get into the job's state."""
+        return any(
+            has_state_dict(type(each))
+            or isinstance(each, ExportableState)
+            or self._trainer._samestep.extra_state is not None
+            for each in self._hearers()
+        )
+
+    def note(self, *, has_evaluated: bool) -> None:
+        now = self._arrays().items()
         self._deeds = [f"{name} made tensors" for key, (name, _) in now if key not in self._had]
         self._deeds += (
             f"{type(each).__name__} heard the result of eval_on_start"
-            for each in callbacks_of(trainer)
-            if trainer.args.eval_on_start
-            if listens(each, "on_evaluate") or listens(each, "on_log")
+            for each in self._hearers()
+            if has_evaluated
         )
+        self._matters = bool(self._deeds) or has_evaluated
         self._had, self._weights = {}, self._digests()
 
     def check(self) -> bool:
@@ -83,9 +93,12 @@ class EarlyCopies:
             )
         return is_same
 
+    def _hearers(self) -> list[Any]:
+        callbacks = callbacks_of(self._trainer)
+        return [x for x in callbacks if listens(x, "on_evaluate") or listens(x, "on_log")]
+
     def _digests(self) -> dict[str, int]:
-        matters = self._deeds or self._trainer.args.eval_on_start
-        return digests({"model": self._trainer.model}) if matters else {}
+        return digests({"model": self._trainer.model}) if self._matters else {}
 
     def _arrays(self) -> dict[int, tuple[str, Any]]:
         """Those that callbacks hold, by their ids, but for the model's own."""

@@ -13,9 +13,8 @@ from pathlib import Path
 from typing import Any
 from uuid import uuid4
 
-from samestep.core.entries import digest_of
-from samestep.state.digest import digests
 from samestep.system.atomic import sync_name
+from samestep.transformers.callbacks import callbacks_of
 from samestep.transformers.progress import Progress
 from samestep.worker.job import Job
 from samestep.worker.seeding import generators_kept
@@ -29,8 +28,11 @@ class Exports:
         self._trainer, self._progress, self._job = trainer, progress, job
         self._lent: list[Path] = []
         self._settled_step: int | None = None
+        self._saved_weights: int | None = None  # Their digest, until that pass ends.
 
     def save(self, *, is_replay: bool) -> None:
+        if callbacks_of(self._trainer):
+            self._saved_weights = self._progress.digest_of_weights()
         if not self._trainer.args.should_save:
             return
         step = self._trainer.state.global_step
@@ -40,6 +42,11 @@ class Exports:
                 self._rotate(step)
             elif not (self._folder(step) / _STATE).exists():
                 self._lent = self._write(step)
+
+    def end_pass(self) -> bool:
+        """Returns whether the weights have changed since its save, which only a replay can redo."""
+        saved, self._saved_weights = self._saved_weights, None
+        return saved is not None and saved != self._progress.digest_of_weights()
 
     def make_up(self) -> None:
         """Call at the job's newest state, whose folder the last rank 0 may have died writing."""
@@ -81,13 +88,10 @@ class Exports:
             return json.loads((self._folder(step) / _MARK).read_text())
         return {}
 
-    def _weights(self) -> int:
-        return digest_of(sorted(digests({"model": self._progress.tensors()}).items()))
-
     def _require(self, step: int) -> None:
         if (mark := self._mark(step)).get("job") != self._job.id:
             with self._job.unhurried():
-                if mark.get("weights") != self._weights():  # A fork's parent has the same.
+                if mark.get("weights") != self._progress.digest_of_weights():  # As a fork's parent.
                     self._write(step)
 
     def _write(self, step: int) -> list[Path]:
@@ -103,7 +107,7 @@ class Exports:
                 self._trainer.save_model(str(draft), _internal_call=True)
             self._trainer.state.save_to_json(draft / _STATE)
             (draft / _MARK).write_text(
-                json.dumps({"job": self._job.id, "weights": self._weights()})
+                json.dumps({"job": self._job.id, "weights": self._progress.digest_of_weights()})
             )
             return _move(draft, target)
         finally:

@@ -9,16 +9,16 @@ from operator import is_
 from types import BuiltinFunctionType, CellType, FunctionType, ModuleType
 from typing import Any
 
-from transformers import PreTrainedTokenizerBase
-
 from samestep.state.holders import spots
-from samestep.state.outside.kinds import attributes_of
+from samestep.state.outside.kinds import attributes_of, is_own_code
+from samestep.state.outside.parts.process import codes_in
 from samestep.state.tree import CONTAINERS, is_array
+from samestep.transformers.belongings import tokenizers_of
 from samestep.transformers.callbacks import own_methods, run_by_passes
 from samestep.worker.function_digests import globals_read_by, sampled_digest, walk_from
 
 _CODE = type, ModuleType, FunctionType, BuiltinFunctionType, CellType
-_NO_DATA = *_CODE, tuple, PreTrainedTokenizerBase
+_NO_DATA = *_CODE, tuple
 
 
 class Forked:
@@ -28,6 +28,8 @@ class Forked:
         found = spots([x for x in owners if type(x) is not list], skipped)
         inner = (x for _, x in found if not any(x is each for each in skipped))
         self._objects = owners + [x for x in inner if not (type(x) in CONTAINERS or is_array(x))]
+        self._tokenizers = tokenizers_of(trainer, loader)
+        self._objects += self._tokenizers
         self._methods = own_methods(self._objects)  # They lead to the globals that they read.
         self._end = steps_in_epoch if hasattr(loader.dataset, "set_epoch") else None
         data, passes = walk_from(self._roots()), walk_from(run_by_passes(trainer))
@@ -40,6 +42,7 @@ class Forked:
                 if at in passes.objects
             )
             or {"dataset", "collate_fn"} & passes.spelled
+            or (self._tokenizers and any(map(_names_tokenizer, passes.objects.values())))
         )
 
     def is_current(self, step: int) -> bool:
@@ -54,8 +57,15 @@ class Forked:
         return self.is_usable
 
     def _roots(self) -> list[Any]:
-        return [self._methods, [(x, attributes_of(x)) for x in self._objects]]
+        sizes = [len(each.added_tokens_decoder) for each in self._tokenizers]
+        return [self._methods, [(x, attributes_of(x)) for x in self._objects], sizes]
 
     def _values(self) -> list[Any]:
         values = [x for each in self._objects for x in attributes_of(each).values()]
         return values + [x.__globals__.get(y) for x in self._functions for y in globals_read_by(x)]
+
+
+def _names_tokenizer(value: Any) -> bool:
+    """A callback is given it under this name, and the trainer has it so."""
+    codes = codes_in(value.__code__) if type(value) is FunctionType and is_own_code(value) else ()
+    return any("processing_class" in x.co_names + x.co_varnames + x.co_consts for x in codes)

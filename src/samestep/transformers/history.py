@@ -15,11 +15,17 @@ Entry = dict[str, Any]
 _TIMINGS = "_runtime", "_per_second", "_model_preparation_time"
 
 
+class Entries(list[Entry]):
+    """`History` answers for this list, so it is no carried data of a callback that holds it."""
+
+    samestep_scratch = True
+
+
 class History:
     def __init__(self) -> None:
         # Lines of JSON. As a list it would be walked at every step.
         self.agreed: NDArray[np.uint8] = np.zeros(0, np.uint8)
-        self.carried: list[str] = []
+        self.carried: list[str] | None = None
         self._early: list[Entry] = []
         self._expected: list[str] = []
 
@@ -39,10 +45,10 @@ class History:
 
     def note(self, entries: list[Entry], before: int) -> None:
         """Call after each pass, with the number of entries that there were before it."""
-        known = self.carried or self._expected
+        known = self._expected if self.carried is None else self.carried
         first = max(before - 1, 0) if before <= len(entries) else 0
         if (lines := list(map(_untimed, entries[first:]))) != known[first:]:
-            self.carried[:] = known[:first] + lines
+            self.carried = known[:first] + lines
 
 
 def as_json(value: Any) -> str:

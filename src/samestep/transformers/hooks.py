@@ -27,6 +27,10 @@ NOT_CALLED = {
     "_finalize_training": _LOOP,
     "_load_best_model": _LOOP,
     "_init_training_state": _LOOP,
+    "create_optimizer_and_scheduler": (
+        "The stock loop does not call it either. Override `create_optimizer` or `create_scheduler`"
+    ),
+    "store_flos": "Override `floating_point_ops` instead",
     "_wrap_model": "Give the trainer the wrapped model",
     "_prepare_context_parallel_inputs": "Override `_prepare_inputs` instead",
     "_save_checkpoint": _SAVE,

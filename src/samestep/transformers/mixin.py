@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
+import torch
 from transformers import Trainer
 from transformers.integrations.neftune import deactivate_neftune
 
@@ -34,6 +35,7 @@ class _Own:
     shard: bool
     copies: int
     extra_state: Any
+    is_seeded: bool  # Whether all workers are likely to have built the same weights.
     job: Job | None = None
     training: Training | None = None
     tally: Tally | None = None  # That of the batch which is being computed.
@@ -71,7 +73,12 @@ class TrainerMixin(_Base):  # type: ignore[misc]
             )
         slots = whole_number("slots", slots, 1)
         self._samestep = _Own(
-            slots=slots, balance=balance, shard=shard, copies=copies, extra_state=extra_state
+            slots=slots,
+            balance=balance,
+            shard=shard,
+            copies=copies,
+            extra_state=extra_state,
+            is_seeded=torch.initial_seed() < 2**32,  # The seed that torch picks has 64 bits.
         )
         super().__init__(*arguments, **options)
 
@@ -140,17 +147,24 @@ class TrainerMixin(_Base):  # type: ignore[misc]
         job, training = self._samestep.job, self._samestep.training
         if training is None:
             return stock_loop()
-        with self._unhurried():
-            output = evaluation.evaluate(self, stock_loop, metric_key_prefix)
-        if sys._getframe(1).f_code is Trainer.predict.__code__:
+        caller, one = sys._getframe(1).f_code, evaluation.Evaluation(self, metric_key_prefix)
+        # Another caller or another loop may be one rank's alone, or log something else.
+        is_stock = stock_loop.func.__code__ is Trainer.evaluation_loop.__code__
+        is_stock = is_stock and caller is Trainer.evaluate.__code__
+        draws = training.own_draws() if is_stock and self.is_in_train else nullcontext()
+        with self._unhurried(), draws:
+            output = one.run(stock_loop)
+        if caller is Trainer.predict.__code__:
             return output
-        for name, count in training.progress.trls_count().items():
-            output.metrics[f"{metric_key_prefix}_{name}"] = count
-        # Another caller may be one rank alone, or log something else.
-        if job and training.is_scheduled and sys._getframe(1).f_code is Trainer.evaluate.__code__:
-            metrics = evaluation.agreed(job, output.metrics, metric_key_prefix)
+        counts = {f"{metric_key_prefix}_{x}": y for x, y in training.progress.trls_count().items()}
+        if job and is_stock:
+            loss_only = bool(prediction_loss_only or self.args.prediction_loss_only)
+            metrics = one.for_state(output, dataloader, loss_only=loss_only) | counts
+            if training.is_scheduled:
+                metrics = evaluation.agreed(job, metrics, metric_key_prefix)
+                training.progress.remember(metrics)
             output.metrics.update({x: y for x, y in metrics.items() if isinstance(y, int | float)})
-            training.progress.remember(metrics)
+        output.metrics.update(counts)
         return output
 
     def _get_dataloader(self, *arguments: Any, **options: Any) -> Any:

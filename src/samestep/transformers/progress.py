@@ -7,6 +7,8 @@ from typing import Any
 import torch
 from transformers.trainer_callback import ExportableState
 
+from samestep.core.entries import digest_of
+from samestep.state.digest import digests
 from samestep.transformers import tallies
 from samestep.transformers.history import History
 from samestep.transformers.tallies import Sums
@@ -96,6 +98,9 @@ class Progress:
         buffers = {name: each for name, each in model.named_buffers() if name in saved}
         return dict(model.named_parameters()) | buffers
 
+    def digest_of_weights(self) -> int:
+        return digest_of(sorted(digests({"model": self.tensors()}).items()))
+
     def end_pass(self) -> None:
         is_as_due = self.has_saved == self._is_save_due()
         self._unscheduled = {} if is_as_due else {"has_saved": self.has_saved}
@@ -129,5 +134,5 @@ class Progress:
                 setattr(callback, name, value)
         self._unscheduled = {name: saved[name] for name in saved.keys() & {"has_saved"}}
         self._best, self.has_saved = saved["best"], saved.get("has_saved", self._is_save_due())
-        state.log_history = self.history.load(saved["history"])
+        state.log_history[:] = self.history.load(saved["history"])
         state.best_model_checkpoint = self.best_saved and self.folder(self.best_saved)

@@ -4,39 +4,12 @@ from collections.abc import Callable
 from copy import copy
 from typing import Any
 
-import torch
-from torch.utils._pytree import tree_map_only
-
 from samestep.torch.body import LossFunction
-from samestep.transformers import tallies
+from samestep.transformers import tallies, weights
 from samestep.transformers.callbacks import run_by_passes
 from samestep.transformers.forked import Forked
 from samestep.worker.seeding import generators_kept, prepare_seed, seed_generators
 from samestep.worker.step import Part
-
-
-class _Count(torch.Tensor):
-    """A `num_items_in_batch` that tells whether the loss has made use of it."""
-
-    plain: torch.Tensor
-    is_used = False
-
-    @classmethod
-    def __torch_function__(cls, function: Any, _: Any, args: Any = (), kwargs: Any = None) -> Any:
-        def use(count: _Count) -> torch.Tensor:
-            count.is_used = True
-            return count.plain
-
-        args, kwargs = tree_map_only(cls, use, (args, kwargs or {}))
-        return function(*args, **kwargs)
-
-
-def _watched(count: Any) -> Any:
-    if not torch.is_tensor(count):
-        return count
-    watched = count.as_subclass(_Count)
-    watched.plain = count
-    return watched
 
 
 def slot_functions(
@@ -67,18 +40,17 @@ def slot_functions(
         inputs = trainer._prepare_inputs(batch_of(part))
         # The stock loop divides each sum by the step's tokens. A mean with its count is the same.
         count = trainer._get_num_items_in_batch([inputs], trainer.args.device)
-        given = _watched(count)
-        with tallies.counting(trainer) as tally:
+        given = weights.watched(count)
+        with tallies.counting(trainer) as tally, tallies.taking_logs(trainer, tally):
             tally.sums[tallies.FLOS] = trainer.floating_point_ops(inputs)
             with trainer.compute_loss_context_manager():
                 loss = trainer.compute_loss(
                     trainer.model_wrapped, copy(inputs), num_items_in_batch=given
                 )
             trainer._track_num_input_tokens(inputs)
-        if (is_by_count := trainer.loss_is_scaled_for_ga) is None:
-            # A model's own mean over no label is NaN, and counts for nothing.
-            is_by_count = getattr(given, "is_used", True) or bool(count == 0 and loss.isnan())
-        by_records = count is None or not is_by_count
-        return loss, len(part.ids) if by_records else count, dict(tally.sums)
+        weight = weights.weight_of(
+            loss, given, len(part.ids), is_by_count=trainer.loss_is_scaled_for_ga
+        )
+        return loss, weight, dict(tally.sums)
 
     return collate, mean_loss

@@ -9,6 +9,8 @@ from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from typing import Any
 
+from samestep.core.errors import UsageError
+
 Sums = dict[str, float]
 
 FLOS, INPUT_TOKENS, TOKENS = "total_flos", "num_input_tokens_seen", "num_tokens"
@@ -22,13 +24,19 @@ class Tally:
     def add(self, values: Mapping[str, Any]) -> None:
         """Each will be logged as a mean."""
         for name, value in values.items():
-            self.sums[_SUM + name] += float(value.item() if hasattr(value, "item") else value)
+            try:
+                self.sums[_SUM + name] += float(value.item() if hasattr(value, "item") else value)
+            except (TypeError, ValueError, RuntimeError):
+                raise UsageError(
+                    f"`compute_loss` logs {name!r}, which is not one number, and so cannot be "
+                    "averaged over the slots. Log it from a callback"
+                ) from None
             self.sums[_COUNT + name] += 1
 
 
 @contextmanager
 def counting(trainer: Any) -> Iterator[Tally]:
-    """The tally has TRL's metrics afterwards, and what `compute_loss` has given to `log`."""
+    """The tally has TRL's metrics afterwards, and the counts of tokens."""
     tally, own, training = Tally(), vars(trainer), trainer._samestep.training
     tokens = training.progress.tokens if training else 0
     fresh: dict[str, Any] = {
@@ -37,8 +45,7 @@ def counting(trainer: Any) -> Iterator[Tally]:
     }
     kept = {name: own[name] for name in fresh} if is_trls(trainer) else {}
     own.update({name: fresh[name] for name in kept})
-    seen, outer = trainer.state.num_input_tokens_seen, trainer._samestep.tally
-    trainer._samestep.tally = tally
+    seen = trainer.state.num_input_tokens_seen
     try:
         yield tally
         tally.sums[INPUT_TOKENS] = trainer.state.num_input_tokens_seen - seen
@@ -50,7 +57,17 @@ def counting(trainer: Any) -> Iterator[Tally]:
                         tally.add({name: value})
     finally:
         own.update(kept)
-        trainer.state.num_input_tokens_seen, trainer._samestep.tally = seen, outer
+        trainer.state.num_input_tokens_seen = seen
+
+
+@contextmanager
+def taking_logs(trainer: Any, tally: Tally) -> Iterator[None]:
+    """The tally gets what `compute_loss` gives to `log`."""
+    outer, trainer._samestep.tally = trainer._samestep.tally, tally
+    try:
+        yield
+    finally:
+        trainer._samestep.tally = outer
 
 
 def is_trls(trainer: Any) -> bool:

@@ -6,14 +6,17 @@ So a restored worker is where an unbroken one would be.
 """
 
 import math
+import sys
 import time
+import traceback
 from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any
 
 import torch
 from transformers import TrainerState
 from transformers.optimization import GreedyLR
-from transformers.trainer_callback import ExportableState
+from transformers.trainer_callback import CallbackHandler, ExportableState
 from transformers.trainer_utils import TrainOutput, speed_metrics
 
 from samestep.core.errors import UsageError
@@ -26,10 +29,12 @@ from samestep.transformers.belongings import MIRRORS, Belongings
 from samestep.transformers.callbacks import EarlyCopies
 from samestep.transformers.exports import Exports
 from samestep.transformers.forked import Forked
+from samestep.transformers.history import Entries
 from samestep.transformers.progress import Progress
 from samestep.transformers.reporters import Reporters
 from samestep.transformers.slots import slot_functions
 from samestep.worker.job import Job, join
+from samestep.worker.seeding import generators_kept, part_seed, seed_generators
 from samestep.worker.step import Step
 
 _STEPPED_BY_EVALUATION = torch.optim.lr_scheduler.ReduceLROnPlateau, GreedyLR
@@ -50,21 +55,24 @@ class Training:
         hooks.check_loader(self._loader, size)
         self._set_up()
         self.progress, self._reporters = Progress(trainer), Reporters(trainer)
-        self.is_scheduled = False
-        """Whether the evaluation under way is one that every rank makes."""
+        self._is_evaluating = False
         self._began, self._has_ended = time.time(), False
+        self._evaluations = 0  # Those that the program has asked for in this pass.
 
     def _set_up(self) -> None:
         trainer, handler = self._trainer, self._trainer.callback_handler
         exported = [
             x for x in (*handler.callbacks, trainer.control) if isinstance(x, ExportableState)
         ]
-        trainer.state = TrainerState(stateful_callbacks=exported)
+        trainer.state = TrainerState(log_history=Entries(), stateful_callbacks=exported)
         trainer.state.train_batch_size = self._args.per_device_train_batch_size
         trainer.state.compute_steps(self._args, self._steps)
         epochs = -(-self._steps // self._steps_in_epoch)
         trainer.state.init_training_references(trainer, self._steps, epochs, None)
-        trainer.create_optimizer_and_scheduler(num_training_steps=self._steps)
+        if trainer._created_lr_scheduler:  # Perhaps for another number of steps.
+            trainer.lr_scheduler = None
+        trainer.create_optimizer()
+        trainer.create_scheduler(num_training_steps=self._steps)
         # The optimizer stays bare, since a machine can share no wrapper of one.
         trainer.model_wrapped = trainer.accelerator.prepare(trainer.model)
         trainer.current_gradient_accumulation_steps = 1
@@ -75,10 +83,12 @@ class Training:
         trainer, options = self._trainer, self._options
         copies = EarlyCopies(trainer)
         self._fire("on_train_begin")
-        if self._args.eval_on_start:
+        # After `join` no callback may change the state. Before it, weights may be this worker's.
+        is_early = options.is_seeded or copies.may_change_state()
+        if self._args.eval_on_start and is_early:
             trainer._evaluate(None, self._ignore_keys, skip_scheduler=True)
         self._begin_step(0)
-        copies.note()
+        copies.note(has_evaluated=self._args.eval_on_start and is_early)
         self._fixtures = hooks.Fixtures(trainer, self._loader.dataset)
         self._fixtures.check(0, self._records)
         self.progress.history.begin(trainer.state.log_history)
@@ -92,9 +102,9 @@ class Training:
             balance=options.balance,
             state=self._state(),
         ) as job:
-            if not copies.check():
+            if not (copies.check() and is_early) and self._args.eval_on_start:
                 with job.unhurried():
-                    self._evaluate_start_again()
+                    self._evaluate_start_late()
             options.job = self._job = job
             self._reporters.attach(job)
             ranks.follow(trainer, job.rank)
@@ -113,8 +123,23 @@ class Training:
     def save(self) -> None:
         self._exports.save(is_replay=self._job._loop.assignment.replayed)
 
-    def _evaluate_start_again(self) -> None:
-        """The first time, this worker had weights of its own. No callback has heard of that."""
+    @property
+    def is_scheduled(self) -> bool:
+        """Whether every rank makes the evaluation under way. A callback's may be one rank's."""
+        codes = (frame.f_code for frame, _ in traceback.walk_stack(sys._getframe()))
+        return self._is_evaluating and CallbackHandler.call_event.__code__ not in codes
+
+    @contextmanager
+    def own_draws(self) -> Iterator[None]:
+        """Training cannot tell that an evaluation drew. The scheduled ones all draw the same."""
+        self._evaluations += not self.is_scheduled
+        seed = self._args.seed if self.is_scheduled else torch.initial_seed()
+        with generators_kept():
+            seed_generators(part_seed(seed, -1, 0 if self.is_scheduled else self._evaluations))
+            yield
+
+    def _evaluate_start_late(self) -> None:
+        """It replaces any result for this worker's own weights, which no callback has heard."""
         trainer, history = self._trainer, self._trainer.state.log_history
         history[:] = [x for x in history if not any(name.startswith("eval_") for name in x)]
         control = dict(vars(trainer.control))
@@ -141,6 +166,8 @@ class Training:
             self.progress.end_pass()
             self.progress.history.note(trainer.state.log_history, logged)
             self._belongings.note()
+            if self._exports.end_pass():  # As carried data, it makes the loss of a worker a replay.
+                self._belongings.mirrors.changes_weights_after_saving = True
             if stops:
                 break
         self._has_ended = True
@@ -204,7 +231,7 @@ class Training:
         """Returns whether a callback has ended the training early."""
         trainer, state = self._trainer, self._trainer.state
         self.progress.add_step(loss, step.metrics)
-        self.progress.has_saved = False
+        self.progress.has_saved, self._evaluations = False, 0
         if self._fixtures.gradients_reader:
             parameters, limit = trainer.model.parameters(), self._clip() or math.inf
             step.metrics[GRAD_NORM] = torch.nn.utils.clip_grad_norm_(parameters, limit).item()
@@ -241,9 +268,9 @@ class Training:
             progress.remember(logs)
             trainer.log(logs, self._began)
         if trainer.control.should_evaluate:
-            self.is_scheduled = True
+            self._is_evaluating = True
             metrics = trainer._evaluate(None, self._ignore_keys)
-            self.is_scheduled = False
+            self._is_evaluating = False
             is_best = trainer._determine_best_metric(metrics=metrics, trial=None)
             progress.note_best_folder()
             if is_best and self._args.load_best_model_at_end:
@@ -270,6 +297,7 @@ class Training:
         self._exports.finish(has_best=progress.load_best())
         self._fire("on_train_end")
         self._reporters.give_back()
+        state.log_history = list(state.log_history)
         return TrainOutput(state.global_step, loss, metrics)
 
     def _fire(self, event: str) -> None:

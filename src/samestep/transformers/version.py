@@ -10,6 +10,5 @@ OLDEST, TOO_NEW = (5, 27), (5, 28)
 def check_version() -> None:
     found = transformers.__version__
     if not OLDEST <= tuple(map(int, found.split(".")[:2])) < TOO_NEW:
-        raise UsageError(
-            f"TrainerMixin needs transformers>={OLDEST[0]}.{OLDEST[1]},<{TOO_NEW[0]}, not {found}"
-        )
+        wanted = ">={}.{},<{}.{}".format(*OLDEST, *TOO_NEW)
+        raise UsageError(f"TrainerMixin needs transformers{wanted}, not {found}")

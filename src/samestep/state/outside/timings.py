@@ -20,6 +20,8 @@ _FILLING = {"add", "append", "update"}
 _EMPTYING = {"clear", "pop", "popleft", "reset"}
 _MEASURING = {"len", "percentile", "print", "std", "str"}
 _USING = ast.BinOp, ast.Compare, ast.Expr, ast.FormattedValue, ast.If, ast.UnaryOp, ast.While
+# Each rank's has its own measurements. The stock Trainer too saves only that of rank 0.
+_TRAINERS_LOG = ".state.log_history"
 _UNKNOWN = ast.Name("")
 _Locate = Callable[[ast.AST], Place]
 
@@ -64,6 +66,8 @@ class Timings:
 
     def may_hold(self, name: str) -> bool:
         """Of a container or an object. Code that this cannot follow may put more into it."""
+        if name.endswith(_TRAINERS_LOG):
+            return True
         if not self._mixed.isdisjoint(words := _words(name)):
             return False
         return any(each in self._names and each[1] not in self._shared for each in words)

@@ -1,0 +1,107 @@
+"""What a program does to its trainer acts as on the stock one, and survives a resume."""
+
+import json
+from importlib.util import find_spec
+from pathlib import Path
+
+import pytest
+
+pytestmark = [
+    pytest.mark.slow,
+    pytest.mark.skipif(not all(map(find_spec, ["torch", "accelerate"])), reason="it needs torch"),
+]
+SCRIPT = Path(__file__).with_name("meddling_job.py")
+TIMINGS = "_runtime", "_per_second", "_preparation_time"
+
+
+def run(shell, ways, *options, folder="run", code=0):
+    line = "--coordinators", 1, "--no-self-test", *options, "--dir", folder, SCRIPT, *ways.split()
+    return shell.run("run", *line, code=code)
+
+
+def flat(value, path=""):
+    if not isinstance(value, dict | list):
+        return {} if path.endswith(TIMINGS) else {path: value}
+    items = value.items() if isinstance(value, dict) else enumerate(value)
+    return {name: x for key, each in items for name, x in flat(each, f"{path}/{key}").items()}
+
+
+def outcome(folder):
+    files = "*/scores", "*/model.safetensors", ".*"
+    saved = sorted(str(x.relative_to(folder)) for each in files for x in folder.glob(f"out/{each}"))
+    return flat(json.loads((folder / "result").read_text()) | {"saved": saved})
+
+
+def start_stock(shell, ways):
+    """Returns a function that waits for its outcome."""
+    (folder := shell.folder / "stock").mkdir()
+    command = shell.start(SCRIPT, "stock", *ways.split(), program=shell.program[:1], cwd=folder)
+
+    def expected():
+        command.ends_with(0)
+        return {
+            name: pytest.approx(x, rel=1e-4, abs=1e-6) if type(x) is float else x
+            for name, x in outcome(folder).items()
+        }
+
+    return expected
+
+
+@pytest.mark.parametrize(
+    "ways",
+    [
+        "set_epoch clip config schedule callbacks tokens files baseline draws",
+        "by_records logs own_logs own_loop stream saved_baseline",
+        "own_mean wide recall report test_set best_by_epoch persistent",
+        "loaders tokenizer new_count history",
+    ],
+)
+def test_a_job_that_resumes_on_fewer_workers_ends_as_the_stock_trainer_does(shell, ways):
+    expected = start_stock(shell, ways)
+    run(shell, ways, "--workers", 2, "--until", 5, code=75)
+    assert "replaying step 0" not in run(shell, ways).err
+    assert outcome(shell.folder) == expected()
+
+
+@pytest.mark.parametrize("ways", ["loaders table boxes", "compiled"])
+def test_an_unbroken_job_ends_as_the_stock_trainer_does(shell, ways):
+    expected = start_stock(shell, ways)
+    run(shell, ways)
+    assert outcome(shell.folder) == expected()
+
+
+@pytest.mark.parametrize("ways", ["", "prunes"])
+def test_a_kill_during_a_save_leaves_no_folder_missing_and_no_draft(shell, ways):
+    expected = start_stock(shell, ways)
+    for step in 4, 8:
+        (shell.folder / f"kill-{step}").touch()
+    run(shell, ways, "--workers", 3)
+    assert not list(shell.folder.glob("kill-*"))
+    assert outcome(shell.folder) == expected()
+    for step in 4, 8:
+        theirs = weights(shell.folder / f"stock/out/checkpoint-{step}")
+        assert weights(shell.folder / f"out/checkpoint-{step}") == pytest.approx(theirs, abs=1e-5)
+
+
+def weights(folder):
+    from safetensors.numpy import load_file
+
+    return load_file(folder / "model.safetensors")["weight"]
+
+
+def test_saved_folders_outlast_a_replay_and_a_refused_resume_and_pass_for_no_other_jobs(shell):
+    def files():
+        return {each: each.read_bytes() for each in shell.folder.glob("out/*/*")}
+
+    run(shell, "best rare_saves linear")
+    before = files()
+    assert {each.parent.name for each in before} == {"checkpoint-2", "checkpoint-8"}
+    shell.run("replay", "--dir", "run", "--step", 5)
+    assert files() == before
+    run(shell, "best rare_saves longer", code=4)
+    assert files() == before
+
+    run(shell, "best rare_saves fast", folder="other")
+    result = json.loads((shell.folder / "result").read_text())
+    assert result["best"] == "out/checkpoint-2"
+    assert weights(shell.folder / result["best"]).tolist() == result["weights"]
