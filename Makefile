@@ -51,13 +51,13 @@ test-old-torch: bytecode
 			--exclude test_released_runs.py)
 
 # The quick tests on a later Python, which PYTHON names. The C modules that it builds do not run on
-# an earlier one, so the other targets must build theirs again.
+# an earlier one, so the other targets must build theirs again. TESTS may name some folders.
 test-new-python:
 	rm -f $(INSTALLED)
 	$(PYTHON) -m venv $(NEW)
 	$(call install,$(NEW),--editable '.[dev]')
 	$(NEW)/bin/python -m compileall -q src
-	$(NEW)/bin/pytest $(FEW)
+	$(NEW)/bin/pytest $(FEW) $(TESTS)
 
 # Under PYTHONDONTWRITEBYTECODE, each process that a test starts would compile the source again.
 bytecode: $(INSTALLED)
