@@ -1,5 +1,7 @@
 """A resumed process keeps its own of a few values, and of none that only shares their name."""
 
+import time
+
 import pytest
 
 from samestep.state.outside.carried import Carried
@@ -74,3 +76,16 @@ def test_only_what_the_handler_of_a_signal_has_set_begins_afresh(program, case, 
     ran.clear()
     assert unbroken.seen[8][0].endswith("False)")
     assert program.run(unbroken, 3, ran=ran).seen[8] == [unbroken.seen[8][0][:-6] + "True)"]
+
+
+def test_a_reading_that_a_pass_takes_first_is_taken_anew(program):
+    program.write("x = None", "if n == 0: x = time.monotonic()\nsee(x >= BORN)")
+    unbroken = program.run(BORN=time.monotonic())
+    assert program.run(unbroken, 3, BORN=time.monotonic()).seen[8] == ["(True,)"]
+
+
+def test_settings_that_are_only_read_are_not_carried(program):
+    pytest.importorskip("omegaconf")
+    before = "from omegaconf import OmegaConf; x = OmegaConf.create({'a': {'k': 0}})"
+    assert program.write(before, "x.get('b'); x.a.get('b')").run().data[3] == b""
+    program.write(before, "x.get('b'); x.a.k += 1; see(x.a.k)").assert_resumes()

@@ -12,6 +12,7 @@ import pytest
 from samestep.core.carried import EFFECT, GATHERED, UNKNOWN_PYTHON, WAIT
 from samestep.state.outside import carried, interpreter, judge, roots
 from samestep.state.outside.parts import running
+from tests.interface.small_jobs import run, write
 from tests.state.test_restored_data import HELD, METER, program
 
 __all__ = ["program"]
@@ -336,3 +337,36 @@ def test_a_part_that_does_not_fit_its_iterator_is_refused(
     load[1][0][2:4] = key, node
     resumed = program.run(unbroken, 3, saved=[b"\1" + msgspec.msgpack.encode(load)])
     assert list(resumed.carried.lost) == ["x"]
+
+
+@pytest.mark.slow
+def test_a_seeded_generator_has_the_same_first_value_in_each_process(shell):
+    before = "import random; a, b = np.random.default_rng(3), random.Random(2)"
+    write(shell, before=before, loop="a.random(); b.random()")
+    run(shell, "--until", 6, workers=1, code=75)
+    assert "overrides" not in run(shell, workers=1).err
+
+
+@pytest.mark.slow
+def test_a_step_that_is_kept_outlasts_a_resume(shell):
+    loop = "step.metrics['loss'] = n\nif n == 1: best = step"
+    write(shell, before="best = None", loop=loop, after="print('best', best.number, best.metrics)")
+    run(shell, "--until", 6, workers=1, code=75)
+    resumed = run(shell, workers=1)
+    assert "best 1 {'loss': 1}" in resumed.out and "from its first step" not in resumed.err
+
+
+@pytest.mark.slow
+def test_the_flag_of_a_signal_does_not_end_the_resumed_job(shell):
+    before = """
+    stop = False
+    def handle(*_): global stop; stop = True
+    signal.signal(signal.SIGUSR1, handle)
+    """
+    loop = """
+    if n == 3 and once('signalled'): signal.raise_signal(signal.SIGUSR1)
+    if stop and n == 8: break
+    """
+    write(shell, before=before, loop=loop)
+    run(shell, "--keep-every", 1, workers=1, code=75)
+    assert "RESULT 12" in run(shell, workers=1).out

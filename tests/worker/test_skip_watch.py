@@ -62,6 +62,10 @@ SEEN |= {
         f"def fit():\n  if done: return export()\n  {LOOP}\nways = [fit]",
         "ways[0]()",
     ),
+    "other objects' attributes by name": (
+        FIT + "class C:\n def __getitem__(self, k): return getattr(self, k)",
+        "if not done: fit(job)",
+    ),
     "after a namesake": (METHODS + "x = Options(fit=int)", "x.fit()\nif not done: T().fit()"),
     "settings by name": (
         METHODS + "x, t = Options(a=1), T()",
@@ -98,6 +102,10 @@ OTHER_WAYS = {
         "if done: fit(job)\nx = timeit.timeit('fit(job)', number=1, globals=names)",
     ),
     "a global by name": (FIT, "if done: fit(job)\nglobals()['fit'](job)"),
+    "a base's choice": (
+        f"class B:\n def go(self, k): getattr(self, k)()\nclass T(B):\n def fit(self):\n  {LOOP}",
+        "if done: T().fit()\nT().go('fit')",
+    ),
     "a block's end": (
         FIT + "import contextlib",
         "with contextlib.ExitStack() as x: x.callback(fit, job)",

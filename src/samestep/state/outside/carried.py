@@ -9,6 +9,7 @@ that later, and `restoring.py` makes the same changes in a process that has just
 
 import sys
 import threading
+import time
 import weakref
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
@@ -341,6 +342,8 @@ class Carried:
             finder = Finder(self._census, roots, saved)
             places = places_of_loop(stack_of(roots).frames)
             require_harmless(changes, finder, saved, places, self._links.is_link)
+        for each in (x for x in changes if type(x.node) is float and x.key == x.word):
+            each.node = time.monotonic() if self._timings.is_reading(each.name) else each.node
         restore.prepare(changes, is_edited=is_edited)
         failed = [each for each in changes if each.name in restore.failed]
         restore.leave_out(_names(self._judge.caches_with(failed, changes)))

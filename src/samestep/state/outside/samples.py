@@ -101,7 +101,7 @@ class Sampler:
             elif is_table(type(each)):
                 yield False, None
             elif type(each) is containers.Drawn:
-                yield True, self.digest(each.state)
+                yield True, self.sample(each.state)
             elif type(each) is Items or is_a(each, BASES):
                 items = each if type(each) is Items else Items(each)
                 todo += items.ends()

@@ -47,6 +47,11 @@ class Timings:
             and all(_is_timed(*each, timed | {place}) for each in writes[place])
         }:
             timed |= more
+        self._readings: set[str] = set()
+        for _ in range(2):  # The second round finds `last = now`.
+            known = [(name, x) for (_, name), each in writes.items() for x, _ in each]
+            others = {name for name, x in known if not _is_reading(x, self._readings)}
+            self._readings = {name for name, _ in known} - others
         self._mixed = {(True, name) for scope, name in mixed - timed if scope is None}
         # A name that the search gives does not say which function's variable it is.
         self._names = {(scope is None, name) for scope, name in timed}
@@ -64,6 +69,10 @@ class Timings:
         """Of a name whose last variable or attribute holds a number."""
         return _words(name)[-1] in self._names
 
+    def is_reading(self, name: str) -> bool:
+        """Whether it only ever gets the time of the monotonic clock, which begins with a boot."""
+        return _words(name)[-1][1] in self._readings
+
     def may_hold(self, name: str) -> bool:
         """Of a container or an object. Code that this cannot follow may put more into it."""
         if name.endswith(_TRAINERS_LOG):
@@ -71,6 +80,12 @@ class Timings:
         if not self._mixed.isdisjoint(words := _words(name)):
             return False
         return any(each in self._names and each[1] not in self._shared for each in words)
+
+
+def _is_reading(node: ast.expr, readings: set[str]) -> bool:
+    if type(node) is ast.Call:
+        return last_word(node.func) in ("monotonic", "perf_counter")
+    return last_word(node) in readings
 
 
 def _has_other_data(method: ast.AST, module: ast.AST) -> bool:

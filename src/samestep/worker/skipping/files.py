@@ -127,7 +127,9 @@ class Files:
         return map(self.at, self._found[pattern])
 
     def reads(self, name: str) -> Iterator[tuple[File, ast.expr]]:
-        return ((file, x) for file in self.matching(rf"\b{name}\b") for x in file.reads[name])
+        return (
+            (file, x) for file in self.matching(rf"\b{re.escape(name)}\b") for x in file.reads[name]
+        )
 
     def definitions(self, name: str) -> list[tuple[File, Definition]]:
         files = self.matching(rf"(def|class) +{name}\b") if name else ()

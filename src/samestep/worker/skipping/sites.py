@@ -28,16 +28,23 @@ _DEFERS = re.compile(r"Thread|Timer|submit|\w+_async|callback|call_\w+")
 _REFLECTS = "getattr", "vars", "methodcaller", "attrgetter", "getmembers", "Fire"
 # and that give any variable.
 _OPENS_SCOPE = "globals", "locals", "eval", "exec"
+_RUNS_TEXT = "run", "runctx", "timeit", "repeat"
 _ONLY_FIND = "getattr", "vars", "globals", "locals"  # The others may call what they find.
 
 
 class _Value(Enum):
     LOOP = auto()  # Or an iterator that wraps it.
     LOOPS = auto()  # Something that holds one.
-    OWNER = auto()  # A class, an object or a module, of which a lead may be an attribute.
 
 
-_Lead = _Value | Function
+class _Owner(Enum):
+    """A lead may be one of its attributes."""
+
+    OBJECT = auto()  # Or its class.
+    MODULE = auto()
+
+
+_Lead = _Value | _Owner | Function
 _Spot = tuple[File, ast.AST]
 
 
@@ -57,7 +64,7 @@ class Sites:
         self._globals: dict[str, set[_Lead]] = defaultdict(set)
         self._named: dict[Function, File] = {}  # The functions that are leads.
         self._unread: set[Function] = set()
-        self._chosen: set[_Spot] = set()  # Expressions that may be any of those.
+        self._chosen: dict[_Owner, set[_Spot]] = defaultdict(set)  # Any attribute of such a one.
         self._owned: set[tuple[File, ast.Attribute]] = set()
         for file in files.matching(r"map_reduce|\.steps\(|samestep"):
             made = [*file.reads["map_reduce"], *filter(file.call_of, file.reads["steps"])]
@@ -67,11 +74,13 @@ class Sites:
                 if call is None:
                     raise Hidden
                 self._ask(file, call, _Value.LOOP)
-        while self._todo:
+        known = -1
+        while self._todo or known < len(self._named):
             while self._todo:
                 self._follow(*self._todo.pop())
+            known = len(self._named)
             self._follow_texts()
-        if self._unread and not self._chosen:
+        if self._unread:
             raise Hidden
         # Only inside one of these can a call turn out never to reach the loop.
         deciding = (x for path, x in files.texts.items() if path in files.parsed or b"xit" in x)
@@ -131,18 +140,18 @@ class Sites:
                 self._add(file, parent, _held(lead))
             case ast.Compare() | ast.Subscript() | ast.withitem() | ast.arg() | ast.Raise():
                 pass
-            case _ if lead is not _Value.OWNER and not isinstance(parent, _Test | Definition):
+            case _ if type(lead) is not _Owner and not isinstance(parent, _Test | Definition):
                 raise Hidden
 
     def _ask(self, file: File, call: ast.expr, lead: _Lead) -> None:
         """A library's call has the lead. It may use it, and may return it."""
         self._add(file, call, lead)
-        if lead is not _Value.OWNER:
+        if type(lead) is not _Owner:
             file.asks.add(end_of(call))
             self._has_site(file, call, is_sure=lead is _Value.LOOP)
 
     def _call(self, file: File, call: ast.Call, lead: _Lead) -> None:
-        if isinstance(lead, _Value):
+        if isinstance(lead, Enum):
             self._ask(file, call, lead)
         elif (file, call) not in self._calls[lead]:
             self._calls[lead].add((file, call))
@@ -152,9 +161,11 @@ class Sites:
                 self._add(file, call, each)
 
     def _take_attribute(self, file: File, node: ast.Attribute, lead: _Lead) -> None:
-        if lead is _Value.OWNER:
+        if type(lead) is _Owner:
             self._owned.add((file, node))
-            self._chosen.update([(file, node)] * (node.attr in ("__dict__", "__getattribute__")))
+            self._chosen[lead].update(
+                [(file, node)] * (node.attr in ("__dict__", "__getattribute__"))
+            )
         if node.attr in ("__call__", "__wrapped__", "__class__", "__next__"):
             self._add(file, node, lead)
         elif (call := file.call_of(node)) and not _SENDS.fullmatch(node.attr):
@@ -184,10 +195,10 @@ class Sites:
         is_plain = bool(own) and not any(function.decorator_list for _, function in own)
         if is_plain and (type(callee) is not ast.Attribute or file.is_imported(callee)):
             return is_taken
-        if lead is _Value.OWNER and call:
+        if type(lead) is _Owner and call:
             is_fixed = word == "getattr" and all(type(x) is ast.Constant for x in call.args[1:2])
             if not (is_fixed or {*map(file.word, ast.walk(callee))}.isdisjoint(_REFLECTS)):
-                self._chosen.add((file, call))
+                self._chosen[lead].add((file, call))
             self._add(file, call, lead)
         elif lead is _Value.LOOP or not _SENDS.fullmatch(word):
             is_taken |= self._give_to_library(file, callee, call, lead, is_certain=not own)
@@ -238,7 +249,7 @@ class Sites:
                 is_read = self._bind_name(file, target, name, lead)
             case ast.Attribute(owner, name):
                 is_read = self._bind_attribute(name, lead)
-                if not is_read and lead is not _Value.OWNER:  # A library's object has it.
+                if not is_read and type(lead) is not _Owner:  # A library's object has it.
                     if file.word(owner) == "self" or self._is_librarys(file, target):
                         raise Hidden
                     is_read = self._bind(file, owner, _held(lead))
@@ -278,13 +289,16 @@ class Sites:
 
     def _read(self, file: File, node: ast.expr, lead: _Lead) -> None:
         """A function that is running has been called, as by `app.run(main)`."""
-        if isinstance(lead, _Value) or lead in self._named or file.call_of(node):
+        if isinstance(lead, Enum) or lead in self._named or file.call_of(node):
             self._add(file, node, lead)
 
     def _bind_definition(self, file: File, node: Definition, lead: _Lead) -> bool:
         """Its name stands for it even if it is decorated, and a decorator may keep it too."""
         is_read = self._bind_name(file, node, node.name, lead)
-        for each in node.decorator_list if isinstance(lead, _Value) or lead in self._named else ():
+        for read in file.reads["self"] if lead is _Owner.OBJECT else ():
+            if node in file.around(read):
+                self._add(file, read, lead)
+        for each in node.decorator_list if isinstance(lead, Enum) or lead in self._named else ():
             if "property" in file.word(each) or "contextmanager" in file.word(each):
                 raise Hidden
             is_read |= self._give(file, each, None, node, lead)
@@ -301,6 +315,8 @@ class Sites:
                 if any(isinstance(each, ast.Yield | ast.YieldFrom) for each in ast.walk(outer)):
                     self._return(file, outer, _Value.LOOP)
                 return self._follow_function(file, outer)
+        tests = (ast.unparse(each.test) for each in file.around(node) if type(each) is ast.If)
+        is_sure = is_sure and "__name__ == '__main__'" not in tests
         if is_sure and (file.path, "<module>") not in self._running:
             raise Hidden
         return None
@@ -310,7 +326,7 @@ class Sites:
         self._results[function].add(lead)
         for spot in self._calls[function]:
             self._add(*spot, lead)
-        if lead is not _Value.OWNER:
+        if type(lead) is not _Owner:
             self._follow_function(file, function)
         elif isinstance(function, ast.Lambda):
             self._add(file, function, lead)
@@ -345,30 +361,48 @@ class Sites:
 
     def _follow_texts(self) -> None:
         """The program may come to a function by a text that has its name."""
-        functions = [(x, file) for x, file in self._named.items() if type(x) is ast.FunctionDef]
-        pattern = rf"\b({'|'.join(_OPENS_SCOPE + _REFLECTS)})\(|__dict__|__getattribute__|_module"
-        reflecting = list(self._files.matching(pattern + r"|sys\.modules")) if functions else []
-        for file in reflecting:
-            calls = (file.call_of(x) for name in _OPENS_SCOPE for x in file.reads[name])
-            self._chosen.update((file, x) for x in calls if x and type(x.func) is ast.Name)
-            for name in ("self", "modules", "import_module", *self._modules):
-                for read in file.reads.get(name, ()):
-                    if name == "self" or file.is_imported(read):
-                        self._add(file, read, _Value.OWNER)
-        for function, home in functions:
-            if reflecting and isinstance(owner := home.parents[function], ast.ClassDef):
-                self._bind_definition(home, owner, _Value.OWNER)
-            for file in self._files.matching(rf"""["'].*\b{function.name}\("""):
-                for node in file.nodes:
-                    if type(node) is ast.Constant and f"{function.name}(" in str(node.value):
-                        self._add(file, node, function)
-            for file, node in list(self._chosen):
-                if type(node) is ast.Call and file.word(node.func) not in _ONLY_FIND:
-                    self._ask(file, node, function)
-                self._add(file, node, function)
+        for function, home in list(self._named.items()):
+            if type(function) is ast.FunctionDef:
+                self._follow_owner(home, function)
+                self._follow_scopes(home, function)
         for file, attribute in self._owned:
             for lead in self._globals[attribute.attr] if type(attribute.ctx) is ast.Load else ():
                 self._add(file, attribute, lead)
+
+    def _follow_owner(self, home: File, function: ast.FunctionDef) -> None:
+        owner, kind = home.parents[function], _Owner.MODULE
+        if isinstance(owner, ast.ClassDef):
+            classes: list[tuple[File, Definition]] = [(home, owner)]
+            for file, each in classes:  # A base's method may choose it too.
+                self._bind_definition(file, each, kind := _Owner.OBJECT)
+                bases = (file.word(x) for x in getattr(each, "bases", ()))
+                classes += {x for name in bases for x in self._files.definitions(name)} - {*classes}
+        stem = PurePath(home.path).stem
+        for name in (stem, "modules", "import_module") if owner is home.tree else ():
+            for file, read in self._files.reads(name):
+                if file.is_imported(read):
+                    self._add(file, read, kind)
+        for file, node in self._chosen[kind]:
+            self._choose(file, node, function)
+
+    def _follow_scopes(self, home: File, function: ast.FunctionDef) -> None:
+        is_method = isinstance(home.parents[function], ast.ClassDef)
+        for file in self._files.matching(rf"\b{function.name}\b"):
+            calls = (
+                file.call_of(x) for name in _OPENS_SCOPE + _RUNS_TEXT for x in file.reads[name]
+            )
+            has_it = not is_method and (file is home or function.name in file.imports)
+            for call in filter(None, calls):
+                texts = (x for x in call.args if isinstance(x, ast.Constant | ast.JoinedStr))
+                is_called = any(f"{function.name}(" in ast.unparse(each) for each in texts)
+                if is_called or (has_it and file.dotted(call.func) in _OPENS_SCOPE):
+                    self._choose(file, call, function)
+
+    def _choose(self, file: File, node: ast.AST, function: ast.FunctionDef) -> None:
+        self._unread.discard(function)
+        if type(node) is ast.Call and file.word(node.func) not in _ONLY_FIND:
+            self._ask(file, node, function)
+        self._add(file, node, function)
 
 
 def _held(lead: _Lead, is_held: bool = True) -> _Lead:

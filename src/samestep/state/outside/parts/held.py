@@ -43,6 +43,7 @@ from samestep.state.outside.saved import Saved
 _HELD = "held "  # The keys of these roots begin so.
 NATIVE = "(native)"
 _MOST_VALUES = 2000
+_FILLED_BY_READS = "_flags_cache"  # OmegaConf computes it again from its other attributes.
 _CONSTANTS = type, Enum, Pattern, FunctionType, BuiltinFunctionType
 _MOVES = {("os", "read"), ("os", "readv"), ("os", "lseek")}
 
@@ -123,7 +124,8 @@ class Object(Named):
             for name, item in _contents(owner).items():
                 if self._inner.get(f"{prefix}{name}.") != _identity(item):
                     found[prefix + name] = item
-        return Parts(found, is_librarys=True)
+        caches = [key for key in found if key.endswith(_FILLED_BY_READS)]
+        return Parts(found, quiet=caches, private=caches, is_librarys=True)
 
     def put(self, value: Stack, key: str, item: Any) -> None:
         name = key.rpartition(".")[2]
