@@ -533,6 +533,8 @@ the first file. A fault then emptied the second machine, and the first deleted i
 
 It now takes a checkpoint for destroyed when the last copy of the file that the ledger names is. A first version went by the files' ages. An independent reading found that looser, and proposed this one. Its faults, seeds and limits are unchanged. No committed step was lost, and a fork rebuilds that state.
 
+That change was wrong, and has been undone: the check had found [a real loss](bugs/saving-again-deletes-sound-copies.md).
+
 ## A host that comes after the stop
 
 `test_a_stop_that_meets_a_resume_stops_the_new_run` failed once. Two hosts had opened the run and committed its stop before the third heard a leader, so that one waited for the next launch, as the manual says.

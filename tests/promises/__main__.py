@@ -169,6 +169,7 @@ def main():
     kinds = [kind for kind in kinds if not (args.same_size and kind in ("resize", "stop"))]
     kinds = [kind for kind in kinds if args.replace or kind != "replace_coordinator"]
     nemesis = Nemesis(cluster, random.Random(args.seed), args.faults or kinds)
+    nemesis.census.watch()
     finished = False
     try:
         if args.calm:
@@ -182,6 +183,7 @@ def main():
         print(f"BROKEN: progress, at {time.strftime('%X')}: {error}")
     for node in cluster.nodes:
         node.kill()
+    nemesis.census.end()
     if finished:
         shutil.rmtree(cluster.old, ignore_errors=True)  # `load_state` must not read from these.
         kept.record(cluster.records, cluster.saved, cluster.steps, keep_every, name_every)

@@ -313,12 +313,26 @@ def check_runs(history, skew_s):
             yield "runs", f"{who} heard {count} steps, though run {run} ended with {ends[run]}"
 
 
+def check_copies(history):
+    """Only a fault leaves a kept step on fewer disks. Returns the steps that faults took whole."""
+    kept = {(x.step, digest) for _, x in history.of(records.Loaded) for digest in x.digests}
+    held, before, destroyed = set(), collections.Counter(), set()
+    for _, event in history.of(records.Held):
+        held = {each for each in held.union(event.came) - {*event.went} if each[1:] in kept}
+        disks = collections.Counter(step for _, step in {each[:2] for each in held})
+        for step, count in before.items():
+            if disks[step] < min(count, 3) and not event.by_fault:
+                yield "kept", f"with no fault, step {step} went from {count} disks to {disks[step]}"
+        destroyed = destroyed.union(before if event.by_fault else ()) - disks.keys()
+        before = disks
+    return destroyed
+
+
 def check_kept(history, steps):
     """A checkpoint that must be kept may be missing only if a fault destroyed its last copy."""
-    destroyed = {(event.step, event.digest) for _, event in history.of(records.Destroyed)}
+    destroyed = yield from check_copies(history)
     for _, event in history.of(records.Loaded):
-        is_excused = event.state is None and (event.step, event.digest) in destroyed
-        if event.step > len(steps) or is_excused:
+        if event.step > len(steps) or (event.state is None and event.step in destroyed):
             continue
         if event.state != (expected := steps[event.step - 1].state_after):
             yield "kept", f"{event.label}, of step {event.step}, is {event.state}, not {expected}"

@@ -8,6 +8,7 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 import samestep
+from samestep.core.entries import Checkpoint, decode
 from samestep.storage.run_files import RunFiles
 
 from .observer import SAMESTEP
@@ -43,13 +44,11 @@ def record(records, run, steps, keep_every, name_every):
     wanted = {None: steps} | {step: step for step in range(keep_every, steps, keep_every)}
     wanted |= {name: step + 1 for step in range(steps) if (name := spec.name_after(step))}
     wanted |= {step: step for step in latest_recorded(run)}
+    entries = [x for x in map(decode, RunFiles(run).payloads()) if isinstance(x, Checkpoint)]
     for which, step in wanted.items():
+        label, state = f"load_state({which!r})", None
         try:
-            recorder(
-                Loaded(f"load_state({which!r})", step, fingerprint(samestep.load_state(run, which)))
-            )
+            state = fingerprint(samestep.load_state(run, which))
         except samestep.DataError as error:
-            # A replay may have saved the step again, which releases its first file.
-            named = RunFiles(run).history().checkpoints.get(step)
-            label = f"load_state({which!r}), which said {error}"
-            recorder(Loaded(label, step, None, named and named.digest))
+            label += f", which said {error}"
+        recorder(Loaded(label, step, state, tuple(x.digest for x in entries if x.step == step)))

@@ -17,8 +17,9 @@ from pathlib import Path
 import psutil
 
 from .cluster import PATIENCE_S, Broken, send
+from .disks import Census
 from .observer import SAMESTEP
-from .records import Destroyed, Fault, Recorder
+from .records import Fault, Recorder
 
 WEIGHTS = {
     "kill_workers": 5,
@@ -55,7 +56,8 @@ class Nemesis:
         self._ages = random.Random(str(rng.getstate()))  # Apart, so that seeds keep their faults.
         self._serial = itertools.count()
         self._orphans = []
-        self._torn = set()
+        folders = [agent.folder for agent in cluster.agents]
+        self.census = Census(cluster.records, [*folders, cluster.records.with_name("shared")])
         self._needs_all = True  # After a first start or a reboot of all, until the next commit.
         self._replacing = None  # The command, until it has been seen to succeed.
 
@@ -135,8 +137,12 @@ class Nemesis:
             mark.unlink()
 
     def _lose_checkpoints(self, agent):
+        with self.census.fault(agent.folder):
+            return self._harm_disk(agent)
+
+    def _harm_disk(self, agent):
         harm = self.rng.choice(["kept", "kept", "emptied", "torn"])
-        held, older = self._checkpoints([agent]), list(self._old_checkpoints[agent])
+        older = list(self._old_checkpoints[agent])
         if agent.folder.exists():
             copy = self.cluster.old / f"{agent}-{next(self._serial)}"
             shutil.copytree(agent.folder, copy, copy_function=_link_or_copy)
@@ -152,20 +158,8 @@ class Nemesis:
                 content = path.read_bytes()
                 path.unlink()  # Its older copies are links to it.
                 path.write_bytes(content[:-100] + bytes(100))
-                self._torn.add((path, path.stat().st_mtime_ns))
-        for step, digest in held - self._checkpoints(self.cluster.agents):
-            self._record(Destroyed(step, digest))
+                self.census.torn.add((path, path.stat().st_mtime_ns))
         return f"{agent} (disk {harm})"
-
-    def _checkpoints(self, agents):
-        """The step and digest of each file of which these agents have a sound copy."""
-        files = set()
-        for path in [p for agent in agents for p in agent.folder.rglob("step-*.safetensors")]:
-            with contextlib.suppress(FileNotFoundError):  # A live agent has just pruned it.
-                if (path, path.stat().st_mtime_ns) not in self._torn:
-                    _, step, digest = path.name.partition(".")[0].split("-")
-                    files.add((int(step), int(digest, 16)))
-        return files
 
     def _damage(self, node):
         harm, age = self.rng.choice(["emptied", "old", "old", "corrupt"]), self.rng.random()

@@ -176,14 +176,15 @@ class Loaded(Event):
     label: str
     step: int
     state: str | None  # None if it could not be loaded.
-    digest: int | None = None  # Of the file that the ledger names, if that was missing.
+    digests: tuple[int, ...] = ()  # Of every file of that step that the ledger has ever named.
 
 
-class Destroyed(Event):
-    """A fault destroyed the last copy of this file of a checkpoint."""
+class Held(Event):
+    """These sound copies of checkpoints have come and gone. Each has its disk, step and digest."""
 
-    step: int
-    digest: int | None = None
+    came: list[tuple[str, int, int]]
+    went: list[tuple[str, int, int]]
+    by_fault: bool
 
 
 class Fault(Event):
@@ -201,7 +202,7 @@ class Spell(Event):
 
 _InBody = Entered | Began | Read | Sent | Got | Normed | Returning | Updated
 _InLoop = Yielded | Evaluated | Carried | Passed | Breaking
-_FromOutside = Answered | Listed | Twin | Loaded | Destroyed | Fault | Spell
+_FromOutside = Answered | Listed | Twin | Loaded | Held | Fault | Spell
 _decoder = msgspec.json.Decoder(Joining | Joined | _InBody | _InLoop | Ended | _FromOutside)
 
 

@@ -109,6 +109,17 @@ def test_one_falsified_event_is_noticed(honest, rule, kind, change):
     assert rule in broken_rules(falsified(honest, kind, change))
 
 
+@pytest.mark.parametrize(
+    ("disks", "left", "by_fault", "is_broken"),
+    [(3, 2, False, True), (2, 1, False, True), (3, 1, True, False), (4, 3, False, False)],
+)
+def test_only_a_fault_may_take_copies_of_a_kept_step(honest, disks, left, by_fault, is_broken):
+    loaded = next(event for _, event in History(honest).of(records.Loaded))
+    copies = [(f"agent-{each}", loaded.step, loaded.digests[0]) for each in range(disks)]
+    changes = [records.Held(copies, [], False), records.Held([], copies[left:], by_fault)]
+    assert broken_rules(honest | {"disks": changes}) == ({"kept"} if is_broken else set())
+
+
 def test_balance_excuses_no_pass_that_every_rank_has_ended(honest):
     def balancing(event):
         is_start = isinstance(event, records.Joining)
@@ -163,7 +174,10 @@ def test_another_digest_is_noticed(honest):
 
 
 def test_a_destroyed_checkpoint_may_be_missing_but_not_wrong(honest):
-    destroyed = honest | {"nemesis": [records.Destroyed(step) for step in range(STEPS + 1)]}
+    copies = [("agent-0", x.step, x.digests[0]) for _, x in History(honest).of(records.Loaded)]
+    destroyed = honest | {
+        "disks": [records.Held(copies, [], False), records.Held([], copies, True)]
+    }
     assert check(falsified(destroyed, records.Loaded, lambda e: replace(e, state=None))) == []
     wrong = falsified(destroyed, records.Loaded, lambda e: replace(e, state="0"))
     assert broken_rules(wrong) == {"kept"}

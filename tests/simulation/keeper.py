@@ -5,12 +5,17 @@ may be deleted: not the ledger's, not the shared history's, which lags, and not 
 yet to name.
 """
 
+from collections import defaultdict
+
 from samestep.core.entries import Checkpoint, Commit, View
+from samestep.protocol import layout
 
 from .world import require
 
 
 class Keeper:
+    folder = None  # The shared one.
+
     def __init__(self, job):
         self.lag_s = 0  # How long an entry takes to reach the shared history.
         self.shared = 0  # How many entries that has.
@@ -18,6 +23,7 @@ class Keeper:
         self._needed = [set()]  # The files that each prefix of the ledger needs.
         self._known, self._named, self._keep = {}, {}, 0
         self._deleted = set()
+        self._recorded, self._written = set(), defaultdict(set)  # Files, and each one's disks.
 
     def reported(self, entry):
         """Call once the referee's history has applied the entry."""
@@ -47,6 +53,18 @@ class Keeper:
         require(not lagging, f"the shared history still needs the checkpoint of step {file[0]}")
         self._deleted.add(file)
 
+    def written_to(self, disk, file):
+        self._written[file].add(disk)
+
+    def deleted_from(self, disk, file):
+        """A step that is kept for good loses a file only to another. A fault may take that one."""
+        known = self._known.get(file[0])
+        if file in self._recorded and (known.lasting or known.step in self._named.values()):
+            others = (each for each in self._recorded - {file} if each[0] == known.step)
+            disks = set().union(*(self._written[each] for each in others))
+            is_replaced = disk in disks or len(disks) >= layout.CHECKPOINT_COPIES
+            require(is_replaced, f"step {known.step} was pruned to fewer disks")
+
     def _share(self):
         self.shared += 1
 
@@ -57,6 +75,7 @@ class Keeper:
             require(self._named.get(name, 0) <= entry.step, f"{name!r} went to an earlier step")
             self._named[name] = entry.step
         self._known[entry.step] = entry
+        self._recorded.add(file)
 
     def _steps_to_keep(self, entry):
         history, steps = self._job.referee.history, sorted(self._known)

@@ -308,6 +308,19 @@ class Disk:
 
         self.load(step, digest, take)
 
+    def stored(self, file, _block, then):
+        self.load(*file, then)
+
+    def lacking(self, _order, _file, then):
+        self.after(0, then, (), "")
+
+    def add(self, order, _block, parts, then):
+        if checksum(state := np.concatenate(parts)) == order.file[1]:
+            self.world.events["checkpoint copied"] += 1
+            self.write(order.file[0], state, lambda _, error: then(error))
+        else:
+            then("it was damaged on its way")
+
     def is_saved_as(self, state, digest):
         return checksum(state) == digest
 
@@ -326,6 +339,7 @@ class Disk:
             self.home.files[step, checksum(state)] = state.copy()
             self._referee.saved.add((step, checksum(state)))
             self._keeper.saved((step, checksum(state)))
+            self._keeper.written_to(self.home.address, (step, checksum(state)))
             then(checksum(state), "")
 
         self.after(self.world.duration(0.3), finish)
@@ -334,6 +348,7 @@ class Disk:
         for file in files:
             self._referee.discarded(file)
             self._keeper.discarded(file)
+            self._keeper.deleted_from(self.home.address, file)
             self.home.files.pop(file, None)
 
 
@@ -399,6 +414,8 @@ class _LeaderPort:
     def append(self, entry):
         if isinstance(entry, Run):
             entry = replace(entry, shared="shared", token=next(self._coordinator.job.tokens))
+        if isinstance(entry, entries.View) and self._coordinator.job.keeper.folder is not None:
+            entry = replace(entry, shared="shared")
         self._coordinator.node.append([entries.encode(entry)])
 
     def entries_everywhere(self):

@@ -151,6 +151,34 @@ class BlockDisk(roles.Disk):
         self.world.events["shares joined"] += 1
         self._write(join, partial(self._writer.join, STORE, join), then)
 
+    def stored(self, file, block, then):
+        def read():
+            try:
+                with opened(self._files):
+                    return STORE.stored(file, block)
+            except DataError:
+                self._hidden.add(file)
+
+        self.after(self.world.duration(0.02), lambda: then(read()))
+
+    def lacking(self, order, file, then):
+        self._queue(
+            partial(STORE.lacking, order.file[0], file, job=self.job), lambda x: then(x, "")
+        )
+
+    def add(self, order, block, parts, then):
+        def work():
+            try:
+                if self.world.now < self.home.full_until:
+                    raise DataError("no space left")
+                STORE.in_edition(order.edition).add(order.file, block, parts, job=self.job)
+            except DataError as error:
+                return str(error)
+            self._hidden -= set() if block else {order.file}
+            return ""
+
+        self._queue(work, then)
+
     def discard(self, files, needed, before):
         def work():
             self._loose -= (orphans := {step for step, digest in fresh if digest == listing.LOOSE})

@@ -21,9 +21,9 @@ from samestep.agent.shelf import Shelf
 from samestep.core.blocks import Block
 from samestep.core.entries import Policy, Run, SourceFile, Start
 from samestep.core.errors import DataError
-from samestep.core.listing import LOOSE, Listing
+from samestep.core.listing import LOOSE, Lacking, Listing
 from samestep.core.messages.agents import ExitOrder
-from samestep.core.messages.saving import Join, Saved, SavePlan
+from samestep.core.messages.saving import Copy, Join, Saved, SavePlan
 from samestep.protocol.ports import SaveOrder
 from samestep.protocol.unsaved import write_limit_s
 from samestep.state.checkpoint_file import cut, is_saved_as
@@ -262,6 +262,44 @@ class BackgroundDisk:
         silence = f"{self._shared or self._own} has not answered for {limit_s:,.0f} s"
         hung = self._loop.call_later(limit_s, then, Saved(view, step, 0, silence))
         self._do(work, ended)
+
+    def stored(
+        self, file: tuple[int, int], block: Block | None, then: Callable[[Bytes | None], None]
+    ) -> None:
+        self._shelf.read(file, lambda store: store.stored(file, block), then)
+
+    def lacking(
+        self, order: Copy, file: list[Bytes], then: Callable[[Sequence[Lacking], str], None]
+    ) -> None:
+        blocks: list[Lacking] = []
+
+        def work(store: Checkpoints) -> None:
+            blocks.extend(store.lacking(order.file[0], file, job=self.job))
+
+        self._copy(order, work, lambda error: then(blocks, error))
+
+    def add(
+        self, order: Copy, block: Lacking | None, parts: list[Bytes], then: Callable[[str], None]
+    ) -> None:
+        def work(store: Checkpoints) -> None:
+            store.add(order.file, block, parts, job=self.job)
+            if block is None:
+                self._shelf.saved(order.file)
+
+        self._copy(order, work, then)
+
+    def _copy(
+        self, order: Copy, part: Callable[[Checkpoints], None], then: Callable[[str], None]
+    ) -> None:
+        def work() -> str:
+            try:
+                self._make_claims()
+                part(self._shelf.checkpoints.in_edition(order.edition))
+            except DataError as error:
+                return str(error)
+            return ""
+
+        self._do(work, then)
 
     def is_saved_as(self, state: Bytes, digest: int) -> bool:
         return is_saved_as(state, digest)

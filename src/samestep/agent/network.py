@@ -25,6 +25,7 @@ from samestep.core.messages.agents import (
 from samestep.core.messages.blocks import BlockPart
 from samestep.core.messages.following import Piece
 from samestep.core.messages.peers import BetweenAgents, FromPeer, Greeting
+from samestep.core.messages.saving import CopyPart
 from samestep.core.seats import Seats
 from samestep.protocol.member.member import NOTHING, Member
 from samestep.transport.handshake import version_refusal
@@ -123,7 +124,7 @@ class TcpNetwork:
     def to_peer(
         self, machine: Machine, message: FromPeer | Directive, payload: Bytes | None = None
     ) -> None:
-        key = machine.id, isinstance(message, BlockPart | Piece)
+        key = machine.id, isinstance(message, BlockPart | Piece | CopyPart)
         link = self._links.get(key)
         if link is None:
             link = self._links[key] = self._endpoint.dial(machine.address)

@@ -7,6 +7,7 @@ a safetensors file with one tensor, and the ledger has that file's checksum.
 import json
 from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import msgspec
 
@@ -47,6 +48,13 @@ class Listing(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fi
         entry = {"dtype": "U8", "shape": [len(body)], "data_offsets": [0, len(body)]}
         header = json.dumps({_TENSOR: entry}, separators=(",", ":")).encode()
         return len(header).to_bytes(8, "little") + header + body
+
+
+class Lacking(NamedTuple):
+    """A block that a copy of a checkpoint has yet to write."""
+
+    block: Block
+    is_carried: bool
 
 
 def is_listing(beginning: bytes | Bytes) -> bool:

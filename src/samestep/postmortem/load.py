@@ -122,14 +122,15 @@ def _find(run: str | os.PathLike[str], step: int | str | None) -> tuple[Checkpoi
         if asked is None or isinstance(asked, str):
             raise UsageError(f"{doubt}. Resume the job, or ask for a step by number")
         warnings.warn(doubt, stacklevel=4)
-    found = [file for file in store.paths() if file[0] in known and file in known[file[0]].files]
+    holding = {at: each.files + history.retention.former.get(at, []) for at, each in known.items()}
+    found = [file for file in store.paths() if file in holding.get(file[0], ())]
     kept = {at for at, _ in found}
     if step not in kept:  # It is an error, so that an older model never passes for the newest.
         raise DataError(
             f"{files.location} holds no checkpoint of step {step}. Its checkpoints are of steps "
             f"[{spell(kept)}]; `samestep fork RUN --at {step} --dir NEW` rebuilds a committed step"
         )
-    *firsts, last = (file for file in known[step].files if file in found)
+    *firsts, last = (file for file in holding[step] if file in found)
     file = next((each for each in firsts if store.sound_copy(*each)), last)
     return store, file
 

@@ -10,10 +10,10 @@ from typing import NamedTuple, Protocol, TypeVar
 
 from samestep.core.blocks import Block
 from samestep.core.entries import Entry, Machine, Run, SourceFile, Start, View
-from samestep.core.listing import ALL, Listing
+from samestep.core.listing import ALL, Lacking, Listing
 from samestep.core.messages.agents import Directive, ExitOrder, FromLeader, ToLeader
 from samestep.core.messages.peers import FromPeer
-from samestep.core.messages.saving import Join, Saved, SavePlan
+from samestep.core.messages.saving import Copy, Join, Saved, SavePlan
 from samestep.core.messages.workers import ToWorker
 from samestep.core.reduce.combine import Bytes
 from samestep.protocol.member.plans import Parts, Plan
@@ -213,6 +213,21 @@ class Disk(Protocol):
 
     def join(self, join: Join, then: Callable[[Saved], None]) -> None:
         """Completes the checkpoint of the last `save`."""
+
+    def stored(
+        self, file: tuple[int, int], block: Block | None, then: Callable[[Bytes | None], None]
+    ) -> None:
+        """Reads a block of a checkpoint, or else its own file. It fails as `listing` does."""
+
+    def lacking(
+        self, order: Copy, file: list[Bytes], then: Callable[[Sequence[Lacking], str], None]
+    ) -> None:
+        """`then` gets the blocks that a copy of this file needs to have added, or an error."""
+
+    def add(
+        self, order: Copy, block: Lacking | None, parts: list[Bytes], then: Callable[[str], None]
+    ) -> None:
+        """Checks and stores what another disk's `stored` gave. `then` gets any error."""
 
     def is_saved_as(self, state: Bytes, digest: int) -> bool:
         """Whether a checkpoint of this first state has that digest. Any thread may call this."""

@@ -18,6 +18,9 @@ HOUR_S = 3600
 class Retention:
     def __init__(self) -> None:
         self.kept: dict[int, Checkpoint] = {}  # By step.
+        # By kept step, the files that held it before it was saved again, with the latest first.
+        # They have its state, but their carried data may be of another size or program.
+        self.former: dict[int, list[File]] = {}
         self.settled = True  # Whether a commit can release none of them.
         self._released_by: dict[File, int] = {}  # The index of the entry that did.
         self._last_written = 0  # A replay's checkpoint is older than others, and as much wanted.
@@ -35,8 +38,10 @@ class Retention:
 
     def add(self, index: int, checkpoint: Checkpoint) -> None:
         self._began_at = self._began_at or checkpoint.time
-        if checkpoint.step in self.kept:
-            self._release(index, checkpoint.step)
+        if old := self.kept.get(checkpoint.step):
+            files = *old.files, *self.former.get(old.step, ())
+            self._release(index, old.step)
+            self.former[old.step] = [each for each in files if each not in checkpoint.files]
         self.kept[checkpoint.step], self._last_written = checkpoint, checkpoint.step
 
     def older(self, ages: int) -> set[int]:
@@ -76,4 +81,5 @@ class Retention:
         self.settled = first_unusable == len(steps)
 
     def _release(self, index: int, step: int) -> None:
+        self.former.pop(step, None)
         self._released_by |= dict.fromkeys(self.kept.pop(step).files, index)

@@ -9,6 +9,7 @@ the same for a replay that writes one step again. See `protocol.leader.checkpoin
 import re
 from collections.abc import Collection, Iterable, Sequence
 from contextlib import suppress
+from itertools import compress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -100,6 +101,19 @@ class BlockFiles:
             self.sync()
         self.remove(superseded)
         return blocks
+
+    def lacking(self, blocks: Sequence[Block], *, step: int, job: int) -> list[Block]:
+        """Those that a copy of this step's checkpoint must write. It shares them as `put` does."""
+        copies = by_digest(x for x in (self.all() if blocks else ()) if x.job == job)
+
+        def is_lacking(block: Block) -> bool:
+            usable = [each for each in copies.get(block.digest, ()) if each.step <= step]
+            if len(usable) < _COPIES:
+                usable = [each for each in usable if each.step == step]
+            return not any(self._is_sound(each.path, block) for each in usable)
+
+        distinct = list(dict.fromkeys(blocks))
+        return list(compress(distinct, in_threads(is_lacking, distinct, self.threads)))
 
     def write(self, path: Location, data: Bytes, *, is_private: bool) -> None:
         """It is durable after `sync`."""

@@ -5,7 +5,7 @@ block, and raises `Unreadable` for a disk's error, and `DataError` for what is d
 """
 
 import json
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from itertools import accumulate
 from threading import Lock
 from typing import TypeVar
@@ -162,9 +162,15 @@ class CheckpointReader:
         placed = list(_placed(self.listing.blocks))[len(self.listing.whole) :]
         return (self._fetched(*each) for each in placed)
 
-    def visit(self, take: Callable[[Block, Bytes], None] = lambda *_: None) -> None:
+    def visit(
+        self,
+        take: Callable[[Block, Bytes], None] = lambda *_: None,
+        only: Container[Block] | None = None,
+    ) -> None:
         """Reads and checks each distinct block, on several threads."""
-        distinct = dict(_placed(self.listing.blocks)).items()
+        distinct = [
+            x for x in dict(_placed(self.listing.blocks)).items() if only is None or x[0] in only
+        ]
         in_threads(lambda x: take(x[0], self._fetched(*x)), distinct, self._folders[0].threads)
 
     def _fetched(self, block: Block, offset: int) -> Bytes:

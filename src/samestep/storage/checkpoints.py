@@ -7,17 +7,17 @@ Carried data may hold a token, so only its owner can read a file with any.
 
 import logging
 import re
-from collections.abc import Callable, Collection, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Collection, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from functools import partial
 from math import inf
 from pathlib import Path
 
 import numpy as np
 
-from samestep.core.blocks import Block
+from samestep.core.blocks import Block, block_of
 from samestep.core.errors import DataError, trying_to
-from samestep.core.listing import LOOSE, Listing, is_listing, listing_in
+from samestep.core.listing import LOOSE, TELLING_BYTES, Lacking, Listing, is_listing, listing_in
 from samestep.core.reduce.combine import Bytes
 from samestep.protocol.retention import File
 from samestep.state.safetensors_file import CARRIED, METADATA
@@ -27,6 +27,7 @@ from samestep.storage.checkpoint_reader import (
     CheckpointReader,
     checksum_of_parts,
     first_sound,
+    new_bytes,
 )
 from samestep.storage.traffic import Traffic, files_in
 from samestep.system.atomic import write_durably
@@ -44,6 +45,14 @@ _NAME = re.compile(
 
 class _NotWritten(Exception):
     """A copy has failed on the side that writes. The `DataError` is its argument."""
+
+
+@contextmanager
+def _writing() -> Iterator[None]:
+    try:
+        yield
+    except DataError as error:
+        raise _NotWritten(error) from None
 
 
 class Checkpoints:
@@ -173,24 +182,50 @@ class Checkpoints:
                 finish()
         return problems
 
-    def _fetch(self, file: File, source: "Checkpoints", job: int) -> Callable[[], int]:
+    def _fetch(self, file: File, source: "Checkpoints", job: int) -> Callable[[], None]:
         """Does all the reading. What it returns writes the checkpoint's own file."""
-        step, blocks = file[0], self._blocks
+        content = [source.stored(file, None)]
+        with _writing():
+            lacking = {each.block: each for each in self.lacking(file[0], content, job=job)}
+
+        def write(block: Block, data: Bytes) -> None:
+            with _writing():
+                self.add(file, lacking[block], [data], job=job)
+
+        if lacking:
+            source.open(*file).visit(write, lacking)
+        return partial(self.add, file, None, content, job=job)
+
+    def stored(self, file: File, block: Block | None) -> Bytes:
+        """A block that the checkpoint lists, or else its own file. Raises `DataError`."""
 
         def read(path: Location) -> Bytes | None:
-            return CheckpointFile(path, file[1], source.traffic).content()
+            return CheckpointFile(path, file[1], self.traffic).content()
 
-        def write(carried: Collection[Block], block: Block, data: Bytes) -> None:
-            try:
-                blocks.write(blocks.path(block, step, job), data, is_private=block in carried)
-            except DataError as error:
-                raise _NotWritten(error) from None
+        if block is None:
+            return first_sound(self.paths().get(file, ()), read, self._absent(file[0]))
+        self.open(*file, Listing(())).read_block(block, 0, data := new_bytes(block.size))
+        return data
 
-        content = first_sound(source.paths().get(file, ()), read, source._absent(step))
-        if is_listing(content):
-            source.open(*file).visit(partial(write, listing_in(content.tobytes()).carried))
+    def lacking(self, step: int, content: Sequence[Bytes], *, job: int) -> list[Lacking]:
+        """The blocks to `add` before the checkpoint's own file, which has this content."""
+        listing = _listing_of(content)
+        blocks = self._blocks.lacking(listing.blocks, step=step, job=job)
+        return [Lacking(each, each in listing.carried) for each in blocks]
+
+    def add(self, file: File, what: Lacking | None, parts: Sequence[Bytes], *, job: int) -> None:
+        """Stores what another folder's `stored` gave. Raises `DataError`."""
+        (step, digest), blocks = file, self._blocks
+        data = parts[0] if len(parts) == 1 else np.concatenate(parts)
+        if (block_of(data) != what.block) if what else (checksum_of_parts([data]) != digest):
+            raise DataError(f"the checkpoint of step {step} was damaged on its way")
+        if what:
+            blocks.write(blocks.path(what.block, step, job), data, is_private=what.is_carried)
+            return
+        if listed := _listing_of([data]).blocks:
+            blocks.require(listed, step=step, job=job)
             blocks.sync()
-        return partial(self.save, step, content, job=job)
+        self.save(step, data, job=job)
 
     def link(self, path: Path, scratch: Path) -> None:
         """Makes a copy appear in `scratch`, where deleting it does no harm."""
@@ -325,6 +360,13 @@ def _has_carried(beginning: Bytes) -> bool:
     """Takes at least a file's whole header."""
     end = 8 + int.from_bytes(beginning[:8].tobytes(), "little")
     return CARRIED.encode() in beginning[:end].tobytes()
+
+
+def _listing_of(content: Sequence[Bytes]) -> Listing:
+    """It is empty for a file that holds its blocks."""
+    if not is_listing(b"".join(each[:TELLING_BYTES].tobytes() for each in content[:TELLING_BYTES])):
+        return Listing(())
+    return listing_in(b"".join(each.tobytes() for each in content))
 
 
 def _name(path: Location) -> re.Match[str]:

@@ -17,7 +17,7 @@ from samestep.core.keepers import Keepers
 from samestep.core.messages.audits import Audit, Report
 from samestep.core.messages.evaluation import Answer, Ask, Grant
 from samestep.core.messages.metrics import MetricRows
-from samestep.core.messages.saving import Join, Saved, SavePlan
+from samestep.core.messages.saving import Copy, Join, Saved, SavePlan
 from samestep.core.messages.shards import HeldPieces, Misfit
 from samestep.core.order.order import ORDER_VERSION
 from samestep.core.past import Past
@@ -113,6 +113,7 @@ class HeartbeatReply(Record, frozen=True, tag=True):
     needed: tuple[tuple[int, int], ...] = ()  # With `discard`, the checkpoints whose blocks stay.
     join: Join | None = None
     before: int = 0  # With `discard`, the first edition that is not meant. See `SavePlan`.
+    copy: Copy | None = None
 
 
 class Busy(Record, frozen=True, tag=True):
@@ -394,6 +395,7 @@ class Heartbeat(Record, frozen=True, tag=True):
     loose: tuple[int, ...] = ()  # The steps that have left blocks which none of `files` names.
     is_newcomer: bool = False  # See `protocol.leader.newcomers`.
     misfit: Misfit | None = None  # If that is its `failure`, which may then be another's fault.
+    uncopied: tuple[Copy, str] | None = None  # The last such order that has failed, and why.
     collects: bool = False  # See `Delivered`.
 
 

@@ -5,6 +5,7 @@ from samestep.core.messages.agents import Directive, Packed, Vote
 from samestep.core.messages.blocks import OfBlocks
 from samestep.core.messages.following import OfFollowing
 from samestep.core.messages.gathering import BlobOffer
+from samestep.core.messages.saving import OfCopies
 from samestep.core.reduce.spec import Spec
 from samestep.core.reduce.tree import Span
 
@@ -75,5 +76,5 @@ class Withholding(Record, frozen=True, tag=True):
 
 OfSums = SubtreeOffer | SubtreeWanted | Withholding
 OfAttempt = Chunk | Started | OfSums | Packed | Vote | BlobOffer
-FromPeer = OfAttempt | OfFollowing | OfBlocks
+FromPeer = OfAttempt | OfFollowing | OfBlocks | OfCopies
 BetweenAgents = Greeting | Directive | FromPeer

@@ -1,7 +1,7 @@
 """What the leader and the machines say of a checkpoint. See `protocol.leader.shares`."""
 
 from samestep.core.blocks import Block
-from samestep.core.entries import Record
+from samestep.core.entries import Machine, Record
 
 
 class SavePlan(Record, frozen=True):
@@ -36,3 +36,32 @@ class Join(Record, frozen=True):
     step: int
     tensors: tuple[Block, ...]
     pieces: tuple[Block, ...] = ()
+
+
+class Copy(Record, frozen=True):
+    """Tells a machine to copy a checkpoint from another's disk. See `protocol.leader.copies`."""
+
+    file: tuple[int, int]
+    source: Machine
+    edition: int  # As in `SavePlan`.
+    number: tuple[int, int]  # The leader's term, and how many such orders it has given.
+
+
+class CopyRequest(Record, frozen=True, tag=True):
+    """Asks for a block of a checkpoint, or else for its own file."""
+
+    ticket: int
+    sender: Machine
+    file: tuple[int, int]
+    block: Block | None
+
+
+class CopyPart(Record, frozen=True, tag=True):
+    """Comes with the answer's bytes from `offset` on. With no `size`, they could not be read."""
+
+    ticket: int
+    offset: int
+    size: int | None
+
+
+OfCopies = CopyRequest | CopyPart

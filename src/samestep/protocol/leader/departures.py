@@ -10,22 +10,20 @@
 
 After that save a pool waits for machines, a job with enough spares goes on, and any other halts.
 A machine that has left the view stays while another is fetching from it, until a checkpoint in
-which it has a share is written, or while it has the last copy of the one that a resume would use.
+which it has a share is written, and until others have the checkpoints that it keeps. See `copies`.
 
 No entry of the ledger records a notice. A machine that goes too soon is an ordinary fault.
 """
 
 from math import inf
 
-from msgspec.structs import replace
-
 from samestep.core.entries import StateSource, View
 from samestep.core.errors import DEPARTURE, Exit
-from samestep.core.messages.agents import Action, ExitOrder, Heartbeat
+from samestep.core.messages.agents import ExitOrder, Heartbeat
 from samestep.core.shards.placement import holders
 from samestep.protocol.layout import contributors
 from samestep.protocol.leader.carried import is_needed_by_all, moves_keeper
-from samestep.protocol.leader.recovery import latest_restore, newest_checkpoint
+from samestep.protocol.leader.recovery import newest_checkpoint
 from samestep.protocol.leader.shards import are_whole
 from samestep.protocol.leader.term import Term
 
@@ -120,7 +118,7 @@ def release(term: Term, step: int, *, is_short: bool = False) -> None:
 
     `is_short` means that the job waits for machines, so that nobody could take anything over.
     """
-    roster = term.roster
+    roster, awaited = term.roster, term.copies.awaited()
     for agent in [*roster.notices]:
         if agent in term.members and not (is_short and agent in term.saved_for):
             continue
@@ -130,7 +128,7 @@ def release(term: Term, step: int, *, is_short: bool = False) -> None:
         is_unshared = agent in term.members and term.port.entries_everywhere() < term.saved_entries
         has_time = roster.notices[agent] > term.port.now()
         is_saving = not is_short and term.checkpoint_schedule.has_share(heartbeat.machine)
-        if has_time and (is_unshared or is_saving or _has_last_copy(term, heartbeat)):
+        if has_time and (is_unshared or is_saving or agent in awaited):
             continue
         term.port.send(agent, ExitOrder(Exit.STOPPED, DEPARTURE))
         term.released.add(agent)
@@ -189,21 +187,3 @@ def _have_arrived(term: Term, view: View, pieces: tuple[int, ...]) -> bool:
     held = [{*x.pieces} if x and x.view == view.number and is_live else set() for x in heard]
     places = holders(view.shards.placement)
     return all(piece in held[place] for piece in pieces for place in places[piece])
-
-
-def _has_last_copy(term: Term, heartbeat: Heartbeat) -> bool:
-    """If so, it has the others make a checkpoint."""
-    history, roster, agent = term.history, term.roster, heartbeat.machine.id
-    if history.view is None or history.view.shared:
-        return False
-    staying = {x: each for x, each in roster.heartbeats.items() if x not in roster.notices}
-    last = latest_restore(history, roster.policy, term.member_heartbeats)
-    own = newest_checkpoint(history, {agent: heartbeat}, 0, last)
-    if own is None or newest_checkpoint(history, staying, own[0].step, last):
-        return False
-    is_made = newest_checkpoint(history, staying, own[0].step, history.cursor) is not None
-    if not is_made and term.checkpoint_schedule.step is None:
-        term.checkpoint_schedule.hasten()
-    elif is_made and term.directive.action is Action.RUN and not term.directive.check:
-        term.tell_all(replace(term.directive, check=True))  # A resume needs a later digest.
-    return True

@@ -133,6 +133,8 @@ class Leader:
             term.roster.heartbeats or self._arrivals.waiting_for
         )
         term.invitations.expire(term.members, term.roster.policy, now)
+        for agent in term.copies.review():
+            term.reply(term.roster.heartbeats[agent], None)
         self._decide(review=True)
 
     def request_run(self, run: Run) -> bool:
@@ -236,6 +238,8 @@ class Leader:
             is_stop = halt.exit_order.code is Exit.STOPPED
             if is_stop and departures.outlives_save(self.term):
                 decision = EndOfView("machines left with notice, after a save", planned=True)
+            elif is_stop and self.term.saves_for_notice and self.term.copies.awaited():
+                decision = None
             else:
                 acquits = isinstance(halt, suspects.Acquittal)
                 decision = replace(self._halt(halt.exit_order), acquits=acquits)

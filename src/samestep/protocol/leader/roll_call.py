@@ -304,13 +304,16 @@ class RollCall:
     def _dismissed(self, machines: tuple[Machine, ...], recovery: Recovery) -> list[Machine]:
         """The members that a resize sends away for good. Others that are left out become spares.
 
-        Those are silent ones that the job still wants, and the only ones that have its state.
+        Those are silent ones that the job still wants, the only ones that have its state, and those
+        whose checkpoints could not be copied.
         """
         wanted = self._term.wanted_machines
         surplus = len(self._members) - wanted if len(machines) >= wanted else 0
         needed = recovery.donors if set(recovery.donors).isdisjoint(machines) else ()
         free = (each for each in self._members.values() if each not in (*machines, *needed))
-        return sorted(free, key=self._roster.lost)[: max(surplus, 0)]
+        leavers = sorted(free, key=self._roster.lost)[: max(surplus, 0)]
+        keepers = self._term.copies.needed_among({each.id for each in leavers})
+        return [each for each in leavers if each.id not in keepers]
 
     def _plan_to_cover(
         self, machines: tuple[Machine, ...]

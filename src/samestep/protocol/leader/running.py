@@ -172,6 +172,7 @@ class Running:
             self._resizing = term.roster.should_resize(self._view.machines, term.wanted_machines)
             self._resizing &= not term.roster.going
             self._resizing = self._resizing and term.prepare_next_view(resize=True)
+            self._resizing &= term.copies.may_dismiss(self._surplus())
             owing = self._cover.owes_passes or any(x.loop.owing for x in term.member_heartbeats)
             self._resize_is_due = self._resizing
             self._resizing &= not owing  # Those passes are run under the old ranks.
@@ -214,6 +215,14 @@ class Running:
             self._cover.stop_lingering(term.directive.step)
             self.refresh()
         return self._review.contributor_late()
+
+    def _surplus(self) -> set[int]:
+        """The members that the coming resize leaves out."""
+        term, members = self._term, self._view.machines
+        if not self._resizing or term.wanted_machines >= len(members):
+            return set()
+        staying = term.roster.choose_machines(members, term.wanted_machines, resize=True)
+        return set() if isinstance(staying, str) else {x.id for x in {*members} - {*staying}}
 
     def _count_votes(self, *, review: bool) -> Entry | None:
         monitor, tally = self._monitor, self._tally

@@ -10,6 +10,7 @@ from samestep.core.messages.agents import Action, Directive, Heartbeat, Heartbea
 from samestep.protocol.history import History
 from samestep.protocol.leader import carried, shards
 from samestep.protocol.leader.checkpoint_schedule import CheckpointSchedule
+from samestep.protocol.leader.copies import Copies
 from samestep.protocol.leader.deadlines import Deadlines
 from samestep.protocol.leader.delivery import Delivery
 from samestep.protocol.leader.invitations import Invitations
@@ -47,6 +48,7 @@ class Term:
         self.deadlines = Deadlines()
         self.delivery = Delivery(port, history)
         self.checkpoint_schedule = CheckpointSchedule(history)
+        self.copies = Copies(port, history, self.roster, number)
         self.routing_choice, self.pace = RoutingChoice(self.roster.heartbeats), Pace(history.pacing)
         self.roster.note_slow(self.pace.was_slow())
         self.invitations = Invitations()
@@ -165,13 +167,13 @@ class Term:
 
     def reply(self, heartbeat: Heartbeat, view: View | None) -> None:
         schedule, entries = self.checkpoint_schedule, self.port.entries_everywhere()
-        unwanted = schedule.unwanted(heartbeat, self.directive.step, entries)
+        released = schedule.unwanted(heartbeat, self.directive.step, entries)
+        unwanted = tuple(file for file in released if self.copies.may_delete(file, heartbeat))
         needed = schedule.needed(entries) if unwanted else ()
         agent = heartbeat.machine.id
         invitation, join = self.invitations.open.get(agent), schedule.join_for(agent)
-        self.port.send(
-            agent, HeartbeatReply(self.directive, view, unwanted, invitation, needed, join, entries)
-        )
+        orders = unwanted, invitation, needed, join, entries, self.copies.orders.get(agent)
+        self.port.send(agent, HeartbeatReply(self.directive, view, *orders))
 
     def send_away(self, agents: tuple[int, ...]) -> None:
         for agent in agents:

@@ -16,7 +16,7 @@ from samestep.core.messages.agents import (
     LoopProgress,
     Trust,
 )
-from samestep.core.messages.saving import Saved
+from samestep.core.messages.saving import Copy, Saved
 from samestep.core.messages.shards import Misfit
 from samestep.core.reduce.teams import Learned
 from samestep.protocol import borders
@@ -38,6 +38,7 @@ class Heartbeats:
         self.followed = False
         self.commits = 0  # Those that this machine has voted for.
         self.enlisted = False  # Whether this agent has seen the job commit a step.
+        self.uncopied: tuple[Copy, str] | None = None
         self.learned: Learned | None = None
         self._context, self._port = context, context.port
         self._unreachable: set[int] = set()
@@ -166,6 +167,7 @@ class Heartbeats:
             misfit=self._misfit if self.failure else None,
             vote=attempt.vote if attempt and idle else None,
             saved=self._saved,
+            uncopied=self.uncopied,
             learned=self.learned,
             delays=borders.coded(self._port.data.delays(), context.view),
             notice_s=None if self._gone_at is None else self._gone_at - self._port.now(),

@@ -7,6 +7,7 @@
     WorkerRouter  takes messages and exits from this machine's workers.
     PeerRouter    takes messages from other agents.
     FirstStates   gets the state of step 0 for workers that have built another.
+    Copying       copies kept checkpoints from one machine's disk to another's.
     Heartbeats    reports to the leader.
 
 The parts share one `Context`. They do no input or output of their own, but call a `MemberPort`, so
@@ -16,12 +17,14 @@ the same code runs in a real agent and in the simulator.
 import numpy as np
 
 from samestep.core.entries import Machine, Policy
-from samestep.core.messages.agents import Enrol, FromLeader
+from samestep.core.messages.agents import Enrol, FromLeader, HeartbeatReply
 from samestep.core.messages.blocks import ListRequest
 from samestep.core.messages.peers import FromPeer
+from samestep.core.messages.saving import OfCopies
 from samestep.core.messages.workers import FromWorker
 from samestep.core.reduce.combine import Bytes
 from samestep.protocol.member.context import Context
+from samestep.protocol.member.copying import Copying
 from samestep.protocol.member.directives import Directives
 from samestep.protocol.member.enrolment import Enrolment
 from samestep.protocol.member.first_state import FirstStates
@@ -42,6 +45,7 @@ class Member:
         steps = Steps(self.context, self.heartbeats)
         self._directives = Directives(self.context, self.heartbeats, steps)
         self._first_states = FirstStates(self.context)
+        self._copying = Copying(self.context, self.heartbeats)
         self._workers = WorkerRouter(self.context, self.heartbeats, steps, self._first_states)
         self._peers, self._follower, self._supplier = steps.peers, steps.follower, steps.supplier
         self._advance_pieces = steps.advance_pieces
@@ -52,6 +56,7 @@ class Member:
         self._supplier.tick(fetching=self._follower.fetcher.state_step)
         self._workers.tick()
         self._first_states.tick()
+        self._copying.tick()
         self._advance_pieces()
         self.heartbeats.tick()
 
@@ -60,9 +65,14 @@ class Member:
             self._enrolment.hear(message.run)
         else:
             self._directives.receive(message)
+        if isinstance(message, HeartbeatReply) and message.copy and self.context.place is not None:
+            self._copying.obey(message.copy)
 
     def from_peer(self, message: FromPeer, payload: Bytes = NOTHING) -> None:
-        self._peers.receive(message, payload)
+        if isinstance(message, OfCopies):
+            self._copying.receive(message, payload)
+        else:
+            self._peers.receive(message, payload)
         if isinstance(message, ListRequest):
             self._first_states.advance()
 

@@ -12,11 +12,10 @@ import numpy as np
 
 from samestep.core.messages.agents import Packed, Vote
 from samestep.core.messages.blocks import OfBlocks
-from samestep.core.messages.following import Fetch, FetchSoon, Gone, Piece, StateAt
+from samestep.core.messages.following import Fetch, FetchSoon, Gone, OfFollowing, Piece, StateAt
 from samestep.core.messages.gathering import BlobOffer
 from samestep.core.messages.peers import (
     Chunk,
-    FromPeer,
     OfAttempt,
     Started,
     SubtreeOffer,
@@ -58,7 +57,7 @@ class PeerRouter:
         self._early: list[tuple[OfAttempt | _Damage, Bytes]] = []
         self._backlog = Backlog(context.port, context.note_progress)
 
-    def receive(self, message: FromPeer, payload: Bytes) -> None:
+    def receive(self, message: OfAttempt | OfFollowing | OfBlocks, payload: Bytes) -> None:
         if isinstance(message, Fetch):
             self._supplier.serve(message)
         elif isinstance(message, FetchSoon):
