@@ -222,11 +222,7 @@ FORK_BUGS = {
 DEPARTURE_BUGS = {
     "a notice ends the step": (Running._review_notices, " or not is_late", ""),
     "a leaver keeps its pieces": (departures._is_source, "bool(given) and", "False and"),
-    "a leaver takes the last checkpoint": (
-        departures._has_last_copy,
-        "return True",
-        "return False",
-    ),
+    "a leaver takes the last checkpoint": (departures.release, " or agent in awaited", ""),
     "the last state leaves unsaved": (departures.review, " and keeps_state)", ")"),
 }
 

@@ -88,16 +88,16 @@ def test_a_named_checkpoint_outlives_the_loss_of_each_writer_in_turn(begin):
 
 @pytest.mark.parametrize("is_full", [False, True])
 def test_a_shrink_sends_no_last_copy_away(begin, is_full):
-    job = begin(2, checkpoint_every_s=1)
-    (first, second), [heir] = job.agents(), add(job, 1)
-    first.die()
-    assert job.world.run(100, lambda: heir in holders(job, BEST))
-    comes_to(job, job.referee.history.cursor + 3)
+    job = begin(2)
+    first, second = job.agents()
+    for name in [x for x in first.home.files if x[0] == 0 or "step-000000000" in x]:
+        del first.home.files[name]
     assert holders(job, 0) == [second]
-    heir.home.full_until = inf if is_full else 0
+    first.home.full_until = inf if is_full else 0
     resize(job, 1)
     comes_to(job, job.referee.history.cursor + 2)
-    assert holders(job, 0) == [second if is_full else heir]
+    assert job.referee.history.view.machines == (first.machine,)
+    assert holders(job, 0) == [second if is_full else first]
     assert second.alive == is_full
 
 
