@@ -206,3 +206,15 @@ def test_states_that_alternate_with_a_few_actions_have_a_way_in(put, indexed, ev
     with pytest.raises(DataError, match=r"wider.*--as-is"):
         indexed(**options)
     assert everything(indexed(**options, as_is=True)).tolist() == tokens.tolist()
+
+
+@pytest.mark.parametrize(
+    ("name", "rows", "is_mask"), [("arr_1", 30, False), ("arr_1", 40, True), ("padding", 30, True)]
+)
+def test_zeros_are_a_shard_if_so_named_and_of_their_own_size(corpus, indexed, name, rows, is_mask):
+    np.save(corpus / "arr_0", TOKENS)
+    np.save(corpus / name, 0 * TOKENS[:rows])
+    if is_mask:
+        with pytest.raises(DataError, match=r"as a mask does.*--as-is"):
+            indexed()
+    assert indexed(as_is=is_mask).records == 40 + rows

@@ -4,6 +4,7 @@ Window `i` starts at token `i * stride` of the whole corpus, and runs on into th
 must. So only the tokens after the corpus's last whole window are in no record.
 """
 
+import re
 from collections.abc import Sequence
 from typing import Any, ClassVar, cast
 
@@ -25,6 +26,7 @@ BARE_FILES_SAMPLED = 100
 READ_BYTES = 1 << 18
 SURE_TOKENS = 1024
 """One file of so many tokens is enough to show that the type is wrong."""
+NUMBER = re.compile(r"[0-9]+")
 AS_THEY_ARE = "To take the files as they are, pass --as-is"
 
 
@@ -56,7 +58,8 @@ class Tokens(Format):
             format=self.layout.format, dtype=str(header.dtype), window=window, stride=stride
         )
         pieces = size * -(-window // stride) // base.PIECE_BYTES + 1
-        mask = is_mask(path, header.start, needs_a_one=self.layout.header_bytes is not None)
+        is_vouched_for = self.as_is or self.layout.header_bytes is not None
+        mask = is_mask(path, header.start, needs_a_one=is_vouched_for)
         if header.is_assumed and self.layout.header_bytes != 0 and not (mask or self.as_is):
             _check_type(path, header)
         return Survey(layout=layout, pieces=pieces, header_bytes=header.start, is_mask=mask)
@@ -147,12 +150,23 @@ class Tokens(Format):
 
 
 def _refuse_masks_among_tokens(files: Sequence[Surveyed]) -> None:
-    masks = [file.path for file in files if file.survey.is_mask]
-    if 0 < len(masks) < len(files):
+    tokens = [file for file in files if not file.survey.is_mask]
+    sizes, series = {x.size for x in tokens}, {NUMBER.sub("*", x.path) for x in tokens}
+
+    def is_blank_shard(file: Surveyed) -> bool:
+        """Its header gives it the others' type, so a mask would have the size of one of them."""
+        start = file.survey.header_bytes
+        if not start or file.size in sizes or NUMBER.sub("*", file.path) not in series:
+            return False
+        return not is_mask(file.path, start, needs_a_one=True)
+
+    masks = [file.path for file in files if file.survey.is_mask and not is_blank_shard(file)]
+    if masks and tokens:
         more = f" So do {len(masks) - 1:,} more." if masks[1:] else ""
         raise DataError(
             f"{masks[0]} holds only zeros and ones, as a mask does, and would be read as tokens."
-            f"{more} Leave such files out of the command, or out of its folders with --exclude"
+            f"{more} Leave such files out of the command, or out of its folders with --exclude. "
+            "To take files of zeros alone, pass --as-is"
         )
 
 
