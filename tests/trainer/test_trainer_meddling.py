@@ -3,7 +3,9 @@
 import json
 from importlib.util import find_spec
 from pathlib import Path
+from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
 pytestmark = [
@@ -105,3 +107,22 @@ def test_saved_folders_outlast_a_replay_and_a_refused_resume_and_pass_for_no_oth
     result = json.loads((shell.folder / "result").read_text())
     assert result["best"] == "out/checkpoint-2"
     assert weights(shell.folder / result["best"]).tolist() == result["weights"]
+
+
+def test_a_small_evaluation_has_the_form_that_the_jobs_of_earlier_releases_hold():
+    import torch
+
+    from samestep.transformers.evaluation import Evaluation
+
+    args = SimpleNamespace(logging_nan_inf_filter=True)
+    evaluation = Evaluation(SimpleNamespace(args=args), "eval")
+    evaluation._losses = list(zip([3, 3, 1], torch.tensor([1, torch.nan, 2**-30]), strict=True))
+
+    def form(predictions):
+        metrics = {"eval_loss": 0.75, "eval_recall": 1}
+        output = SimpleNamespace(metrics=metrics, predictions=predictions, label_ids=None)
+        found = evaluation.for_state(output, SimpleNamespace(dataset=[]), loss_only=True)
+        return list(found.items())
+
+    assert form(np.zeros(9)) == [("eval_recall", 1), ("eval_loss", 0.75 + 2**-32)]
+    assert form(np.zeros(99_999)) == [("eval_loss", 0.75), ("eval_recall", 1)]
