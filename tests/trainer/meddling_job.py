@@ -43,6 +43,8 @@ class Stream(torch.utils.data.IterableDataset):
 
 
 def collate(rows):
+    if "unlabelled" in WAYS and trainer.state.global_step == 3:
+        rows = [each | {"labels": torch.full([6], -100)} for each in rows]
     return {x: torch.stack([y[x][: tokenizer.model_max_length] for y in rows]) for x in rows[0]}
 
 
@@ -153,11 +155,24 @@ class Trainer(*[TrainerMixin] * ("stock" not in WAYS), transformers.Trainer):
         loss, outputs = super().compute_loss(model, inputs, return_outputs=True, **options)
         if "tokens" in WAYS and model.training:
             loss = loss * (1 + (self.state.num_input_tokens_seen >= 2 * 6 * RECORDS))
+        if "aux_loss" in WAYS and model.training:  # A mean over the step's records.
+            loss = loss + outputs["logits"].exp().mean()
+        if "rank_0_logs" in WAYS and model.training and self.is_world_process_zero():
+            self.log_ids(inputs["ids"].float().mean().item())
         if "recall" in WAYS and not self.is_in_train:
             self.log({"recall": 0.25})
         return (loss, outputs) if return_outputs else loss
 
+    def log_ids(self, mean):
+        """It comes with the next loss."""
+        if "stock" in WAYS:
+            self.mean_id = mean
+        else:
+            self.log({"mean_id": mean})
+
     def log(self, logs, *arguments):
+        if "loss" in logs and hasattr(self, "mean_id"):
+            logs["mean_id"] = self.mean_id
         if "own_logs" in WAYS:
             logs["rank"] = self.args.process_index
         super().log(logs, *arguments)
@@ -187,6 +202,7 @@ SETTINGS = {
     "best": BEST | {"load_best_model_at_end": True},
     "best_by_epoch": BEST | {"eval_strategy": "epoch", "save_steps": 1},
     "rare_saves": {"save_steps": 4},
+    "unlabelled": {"optim": "adamw_torch", "learning_rate": 0.1},
     "fast": {"learning_rate": 3.0},
     "longer": {"max_steps": 10, "warmup_steps": 3, "lr_scheduler_type": "linear"},
     "linear": {"warmup_steps": 3, "lr_scheduler_type": "linear"},
