@@ -151,12 +151,14 @@ def scores(found):
 
 
 class Trainer(*[TrainerMixin] * ("stock" not in WAYS), transformers.Trainer):
+    aux_loss_enabled = "aux_loss" in WAYS
+
     def compute_loss(self, model, inputs, return_outputs=False, **options):
         loss, outputs = super().compute_loss(model, inputs, return_outputs=True, **options)
         if "tokens" in WAYS and model.training:
             loss = loss * (1 + (self.state.num_input_tokens_seen >= 2 * 6 * RECORDS))
-        if "aux_loss" in WAYS and model.training:  # A mean over the step's records.
-            loss = loss + outputs["logits"].exp().mean()
+        if "aux_loss" in WAYS and model.training:  # As TRL adds a router's.
+            loss = loss + outputs["logits"].exp().mean() / self.current_gradient_accumulation_steps
         if "rank_0_logs" in WAYS and model.training and self.is_world_process_zero():
             self.log_ids(inputs["ids"].float().mean().item())
         if "recall" in WAYS and not self.is_in_train:

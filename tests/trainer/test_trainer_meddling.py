@@ -65,7 +65,7 @@ def test_a_job_that_resumes_on_fewer_workers_ends_as_the_stock_trainer_does(shel
     assert outcome(shell.folder) == expected()
 
 
-@pytest.mark.parametrize("ways", ["loaders table boxes", "compiled"])
+@pytest.mark.parametrize("ways", ["loaders table boxes aux_loss", "compiled unlabelled"])
 def test_an_unbroken_job_ends_as_the_stock_trainer_does(shell, ways):
     expected = start_stock(shell, ways)
     run(shell, ways)

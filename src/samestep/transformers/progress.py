@@ -38,6 +38,8 @@ class Progress:
     def add_step(self, loss: float, sums: Sums) -> None:
         """Takes the tallies out of `sums`."""
         state = self._trainer.state
+        if sums.pop(tallies.NAN_LOSS, 0):
+            loss = math.nan
         if self._trainer.args.logging_nan_inf_filter and not math.isfinite(loss):
             loss = self.window_loss / (1 + self.window_steps)
         self.window_loss += loss

@@ -14,6 +14,7 @@ from samestep.core.errors import UsageError
 Sums = dict[str, float]
 
 FLOS, INPUT_TOKENS, TOKENS = "total_flos", "num_input_tokens_seen", "num_tokens"
+NAN_LOSS = "mean of no labels"
 _SUM, _COUNT = "sum of ", "count of "
 
 

@@ -47,6 +47,17 @@ def weight_of(loss: torch.Tensor, given: Any, records: int, *, is_by_count: bool
     return records if (labels := _labels_in_mean(loss)) is None else labels
 
 
+def zero_like(loss: torch.Tensor) -> Any:
+    """A loss of 0, which gives a gradient of zeros to each parameter that `loss` depends on."""
+    nodes: list[Any] = [loss.grad_fn] if loss.grad_fn else []
+    seen = {None, *nodes}
+    for node in nodes:
+        nodes += (new := dict.fromkeys(x for x, _ in node.next_functions if x not in seen))
+        seen.update(new)
+    leaves = (node.variable for node in nodes if hasattr(node, "variable"))
+    return sum(((0 * each).sum() for each in leaves), loss.new_zeros(()))
+
+
 def _labels_in_mean(loss: torch.Tensor) -> int | None:
     """None unless one mean cross-entropy is all that makes a number of this loss's tensors."""
     nodes: list[Any] = [loss.grad_fn] if loss.grad_fn else []
