@@ -15,6 +15,7 @@ from samestep.core.entries import LateMetrics, Machine, Policy, Record, Run, Sta
 from samestep.core.errors import Exit
 from samestep.core.keepers import Keepers
 from samestep.core.messages.audits import Audit, Report
+from samestep.core.messages.barriers import AtBarrier, RankZeroAt
 from samestep.core.messages.evaluation import Answer, Ask, Grant
 from samestep.core.messages.metrics import MetricRows
 from samestep.core.messages.saving import Copy, Join, Saved, SavePlan
@@ -439,7 +440,7 @@ class Accepted(Record, frozen=True, tag=True):
     """The leader's answer to the command line."""
 
 
-ToLeader = Heartbeat | Vote | ResultList | Ask
+ToLeader = Heartbeat | Vote | ResultList | Ask | AtBarrier
 FromLeader = (
     Directive
     | HeartbeatReply
@@ -448,6 +449,7 @@ FromLeader = (
     | Evict
     | Drain
     | ExitOrder
+    | RankZeroAt
     | Grant
     | Answer
     | Busy
