@@ -7,6 +7,7 @@ import sys
 import time
 
 import msgspec
+import numpy as np
 import pytest
 
 from samestep.core.carried import EFFECT, GATHERED, UNKNOWN_PYTHON, WAIT
@@ -370,3 +371,35 @@ def test_the_flag_of_a_signal_does_not_end_the_resumed_job(shell):
     write(shell, before=before, loop=loop)
     run(shell, "--keep-every", 1, workers=1, code=75)
     assert "RESULT 12" in run(shell, workers=1).out
+
+
+def test_a_bar_that_this_rank_lacks_is_output(program):
+    inside = "if job.rank == 0 and i % 5 == 0: bar.set_description('a')"
+    program.write("", inside, "i, n in bar", "bar = enumerate(job.steps())")
+    assert not program.run(rank=1).carried.unsaved
+
+
+def test_a_dict_from_another_file_of_the_program_is_no_library(program, tmp_path, monkeypatch):
+    (tmp_path / "titles.py").write_text("TITLES = {'best': 'step {}'}")
+    monkeypatch.syspath_prepend(tmp_path)
+    inside = "k += 1\nif k % 2: see(TITLES['best'].format(k))"
+    try:
+        program.write("from titles import TITLES; k = 0", inside).assert_resumes()
+    finally:
+        del sys.modules["titles"]
+
+
+def test_a_file_in_a_cache_may_have_moved(program, tmp_path):
+    before = """
+        class Rows:
+            table = None
+            def read(self, n):
+                if self.table is None: self.table = np.load(PATH, mmap_mode="r")
+                see(self.table[n])
+        x = Rows()
+    """
+    np.save("a.npy", np.arange(9))
+    unbroken = program.write(before, joined="job.body = x.read").run(PATH="a.npy")
+    (tmp_path / "a.npy").rename("b.npy")
+    resumed = program.run(unbroken, 3, PATH="b.npy")
+    assert (resumed.carried.lost, resumed.seen[8]) == ({}, unbroken.seen[8])

@@ -24,6 +24,7 @@ from samestep.state.outside.frames import (
     open_loops,
     result_depth,
 )
+from samestep.state.outside.interpreter import IS_KNOWN
 from samestep.state.outside.parts import is_ours
 from samestep.state.outside.parts.iterators import wrapped_by
 from samestep.state.outside.parts.running import iterator_of, on_stack
@@ -103,24 +104,30 @@ def names_on_the_way(first: Waits, frames: Sequence[FrameType]) -> set[str] | No
 def is_gathered_unseen(frames: Sequence[FrameType]) -> bool:
     """Whether a library holds the passes' values so far, as in `sum(train(x) for x in steps)`."""
     for caller, called in pairwise(frames):
-        code, offset = caller.f_code, caller.f_lasti
-        if not is_own(code):
+        if not is_own(code := caller.f_code):
             yields = is_own(called.f_code) and called.f_code.co_flags & CO_GENERATOR
             if yields and not code.co_flags & CO_GENERATOR and code.co_name != "__next__":
                 return True
-        elif instruction_at(code, offset).opname.startswith("CALL"):
-            depth = result_depth(code, offset)
-            # They may be stale, so they are only compared.
-            addresses = {on_stack(caller, at).number for at in (depth, depth + 1)}
-            if not (addresses.isdisjoint(map(id, _GATHERING)) or _only_drains(caller, depth)):
-                return True
+        elif is_gathering(caller) and not _only_drains(caller):
+            return True
     return False
 
 
-def _only_drains(caller: FrameType, depth: int) -> bool:
+def is_gathering(caller: FrameType) -> bool:
+    """Whether it is in a call such as `sum` or `list`, which has a loop and no frame."""
+    code, offset = caller.f_code, caller.f_lasti
+    if not (IS_KNOWN and instruction_at(code, offset).opname.startswith("CALL")):
+        return False
+    depth = result_depth(code, offset)
+    # They may be stale, so they are only compared.
+    addresses = {on_stack(caller, at).number for at in (depth, depth + 1)}
+    return not addresses.isdisjoint(map(id, _GATHERING))
+
+
+def _only_drains(caller: FrameType) -> bool:
     """As `list(steps)` does, if nothing takes the list. A `map` in between may hold a count."""
     code, offset = caller.f_code, caller.f_lasti
     if not is_dropped(code, offset) or instruction_at(code, offset).opname == "CALL_FUNCTION_EX":
         return False
-    source = on_stack(caller, depth + 2).held
+    source = on_stack(caller, result_depth(code, offset) + 2).held
     return type(source) is GeneratorType or is_ours(source)

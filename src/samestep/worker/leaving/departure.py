@@ -12,6 +12,7 @@ from traceback import walk_stack
 from types import FrameType
 from typing import Any
 
+from samestep.state.outside.waits import is_gathering
 from samestep.worker.leaving.cycles import LoopLines
 from samestep.worker.leaving.statements import (
     calls_next,
@@ -104,7 +105,15 @@ class Departure:
                 code, frame.f_lasti
             ):
                 return
+            if self._is_mapped(frame):
+                return
             yield frame
+
+    def _is_mapped(self, frame: FrameType) -> bool:
+        """Whether a loop in C calls it, as in `list(map(epoch, ...))`."""
+        if not is_program(frame.f_code) or self._has_joined(frame) or is_lazy(frame):
+            return False
+        return frame.f_back is not None and is_gathering(frame.f_back)
 
     def _has_joined(self, frame: FrameType) -> bool:
         return any(code is frame.f_code for code, _ in self._joined_at)

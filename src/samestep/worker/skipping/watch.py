@@ -130,9 +130,9 @@ class Watch:
         self._events_left -= 1
         if self._events_left < 0 or os.getpid() != self._pid:
             return self.stop()
-        if event != "opcode":
+        self._expect_no_call()  # While that listens, a later Python tells only of lines.
+        if event not in ("opcode", "line"):
             return None
-        self._expect_no_call()
         ways = self._ways_of(frame)
         assert ways is not None
         is_handler = sys.exception() or ways.names[ways.at(frame)] == "PUSH_EXC_INFO"
