@@ -417,6 +417,12 @@ class Target:
         """The other hosts of a launch may have resumed its job, or may only be slow to leave."""
         if self.folder is None or self.folder.live or not self.folder.has_fellows:
             return
+        if not self.folder.shared() and (last := self.status(timeout_s)).state != "finished":
+            raise UsageError(
+                f"the job is not running on the host of {self.folder.given}, where it was last "
+                f"{last.state} after {last.committed_steps} steps. With no shared folder, this "
+                "host cannot tell whether others have resumed it. If so, give one of their --dirs"
+            )
         give_up = time.monotonic() + timeout_s
         while not self.folder.live and (found := self._tenants()):
             if time.monotonic() > give_up:

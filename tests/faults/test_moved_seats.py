@@ -7,7 +7,7 @@ import pytest
 from samestep.core.errors import Exit
 from samestep.storage.rollback_guard import remove_note
 
-from .test_replaced_coordinators import Launched, goes_on
+from .test_replaced_coordinators import Changing, Launched, command, goes_on
 
 pytestmark = pytest.mark.slow
 
@@ -76,3 +76,57 @@ def test_the_shared_folder_stands_in_for_all_the_seats_disks(make, tmp_path):
     job = make(Moved, hosts=4, spares=1, seated=[4, 2, 3], checkpoint_dir=tmp_path / "shared")
     job.begin().wipe(2, 3, 4)
     job.launch().resumes()
+
+
+def test_empty_first_hosts_wait_for_those_that_may_have_all_the_seats(make):
+    job = make(Moved, hosts=6, spares=3, seated=[4, 5, 6]).begin()
+    job.wipe(1, 2, 3)
+    job.launch(1, 2, 3).ask_through([1, 2, 3])
+    assert not job.status(lambda now: now.job or "waits for 5 of its hosts" in job.log()).job
+    job.launch(4, 5, 6).ask_through([4, 5, 6])
+    job.resumes()
+
+
+def test_a_new_job_that_waits_for_its_spares_can_be_stopped(make):
+    job = make(Launched, hosts=5, spares=2).launch(1, 2, 3)
+    job.logs("waits for 4 of its hosts", "agent-1")
+    job.stop()
+    assert {job.code(host) for host in (1, 2, 3)} == {Exit.STOPPED}
+    goes_on(job.launch(1, 2, 3, 4))
+
+
+def test_a_dropped_host_does_not_say_that_it_has_stopped_the_job(make):
+    job = make(Launched, hosts=3).launch(until=3)
+    assert {job.code(host) for host in job.hosts} == {Exit.STOPPED}
+    refused = command("stop", "--dir", job.folder / "agent-3")
+    assert refused.returncode == Exit.USAGE and "whether others have resumed it" in refused.stderr
+
+
+def start_among(job, *names):
+    job.kill(*filter(job.alive, job.processes))
+    job.addresses = [job.listens.setdefault(each, job.address_for(each)) for each in names]
+    job.coordinators = list(names)
+    job.serve(*names).ask_only(*names)
+    return job.start()
+
+
+def test_a_coordinator_that_sat_a_start_out_enters_the_later_epoch(make):
+    job = make(Changing, machines=1).serve("d").start()
+    a, b, c = job.coordinators
+    job.status(job.all_vote)
+    assert job.replace(c, "d").returncode == 0
+    steps = goes_on(start_among(job, a, b, "e"))
+    assert goes_on(start_among(job, a, b, "d")) > steps
+
+
+def test_coordinators_that_are_started_by_hand_need_most_of_the_last_ledgers(make):
+    job = make(Changing, machines=1).start()
+    goes_on(job)
+    name, kept = job.status().job, job.leader()
+    start_among(job, kept, "d", "e")
+    job.until(lambda: job.poll() or "may lack commits" in job.log(kept))
+    assert not job.poll()
+    job.kill(kept)
+    assert command("adopt", "--dir", job.folder / kept).returncode == 0
+    goes_on(job.serve(kept))
+    assert job.status().job == name

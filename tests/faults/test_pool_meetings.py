@@ -1,7 +1,6 @@
 """Where pools and moving seats meet partitions, a failing store, notices and other commands."""
 
 import errno
-import shutil
 import signal
 import subprocess
 import time
@@ -251,10 +250,6 @@ class Halted(Exception):
     pass
 
 
-class TwoJobs(Exception):
-    pass
-
-
 @pytest.mark.xfail(reason="odd-machine-halts-a-replay", strict=True, raises=Halted)
 def test_a_machine_with_other_bits_is_turned_away_in_a_replay(make):
     pool = make(Pool, pool="2-2", program=ENDLESS).start()
@@ -264,23 +259,3 @@ def test_a_machine_with_other_bits_is_turned_away_in_a_replay(make):
     pool.add()
     if pool.exit_code(pool.add(**with_hook(pool, "bits"))) == Exit.NOT_REPRODUCIBLE:
         raise Halted
-
-
-@pytest.mark.xfail(reason="empty-first-hosts-begin-a-second-job", strict=True, raises=TwoJobs)
-def test_one_command_does_not_run_two_jobs_after_all_seats_have_moved(make):
-    job = make(Launched, hosts=6, spares=3).launch()
-    goes_on(job)
-    for lost in 1, 2, 3:
-        job.kill(f"agent-{lost}")
-        job.seats(lambda seats, lost=lost: lost not in seats)
-    job.stop()
-    assert [job.code(host) for host in (4, 5, 6)] == [Exit.STOPPED] * 3
-    for lost in 1, 2, 3:
-        shutil.rmtree(job.folder / f"agent-{lost}")
-    names = set()
-    for hosts in (1, 2, 3), (4, 5, 6):
-        job.launch(*hosts).ask_through(hosts)
-        goes_on(job)
-        names.add(job.status().job)
-    if len(names) > 1:
-        raise TwoJobs

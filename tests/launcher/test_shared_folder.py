@@ -342,6 +342,39 @@ def test_without_locks_a_lease_keeps_a_second_start_out(tmp_path, no_locks, monk
     assert not (tmp_path / "samestep.lease").exists()
 
 
+@pytest.mark.parametrize("has_locks", [True, False])
+def test_namesakes_share_a_folder_only_if_they_know_its_run(tmp_path, monkeypatch, has_locks):
+    monkeypatch.setattr(tenancy, "RENEW_S", 0.02)
+    if not has_locks:
+        monkeypatch.setattr(Tenancy, "_lock", lambda *_: False)
+    first, fellow, second = (Tenancy(tmp_path, ["a:1"], tokens=x) for x in ([5, 7], [5, 7], [5]))
+    first.hold()
+
+    def lock_as_another_process(_file, how):
+        if how & tenancy.fcntl.LOCK_EX:
+            raise BlockingIOError
+
+    monkeypatch.setattr(tenancy.fcntl, "lockf", lock_as_another_process)
+    fellow.hold()
+    with ThreadPoolExecutor() as pool:
+        attempt = pool.submit(second.hold)
+        while not attempt.done():
+            first.hold()
+            time.sleep(0.01)
+    with pytest.raises(UsageError, match="in use by a running job"):
+        attempt.result()
+    monkeypatch.setattr(tenancy, "_LEASE_S", 0.05)
+    second.hold()  # The first is dead.
+
+
+def test_a_late_renewal_by_a_pools_earlier_set_does_not_keep_the_next_out(tmp_path, monkeypatch):
+    monkeypatch.setattr(Tenancy, "_lock", lambda *_: False)
+    monkeypatch.setattr(Tenancy, "_has_lapsed", lambda *_: pytest.fail("it is not another job's"))
+    for address in "old:1", "new:1":
+        Tenancy(tmp_path, [address], of_a_pool=True).hold()
+    assert tenancy.tenants(tmp_path) == ["new:1"]
+
+
 def test_a_full_disk_is_not_taken_for_one_without_locks(tmp_path, monkeypatch):
     def full(*_):
         raise OSError(errno.ENOSPC, "No space left on device")

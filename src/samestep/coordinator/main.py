@@ -13,6 +13,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from samestep.coordinator.by_hand import heritage_of, keep_heritage
 from samestep.coordinator.launches import Launches
 from samestep.coordinator.replica import Replica
 from samestep.coordinator.seating import Seating
@@ -125,9 +126,12 @@ def serve(
             shared,
             launched=launched,
             launch=launch,
-            heritage=heritage,
+            heritage=heritage if launched else heritage_of(folder),
             seats=seats,
         )
+        keeping = None
+        if not launched and len(coordinators) > 1:
+            keeping = loop.create_task(keep_heritage(coordinator.replica, folder, checkpoint_dir))
         leave_at = float("inf")
 
         def leave(within_s: float) -> None:
@@ -140,6 +144,8 @@ def serve(
             while loop.time() < leave_at and (leave_at == float("inf") or coordinator.needed):
                 await asyncio.sleep(coordinator.rest_s)
                 coordinator.tick()
+                if keeping and keeping.done():
+                    keeping.result()
         finally:
             coordinator.close()
 
@@ -506,7 +512,8 @@ class Coordinator:
                 leads = bool(leader or self._copy)
                 seats, absent = self.replica.seats, self._seating.absent if leads else ()
                 own, holding = self._own_status(), self.replica.holding
-                link.send(Presence(message.serial, own, seats, leads, absent, holding=holding))
+                hosts = self._seating.count_hosts(message.new_host)
+                link.send(Presence(message.serial, own, seats, leads, absent, None, holding, hosts))
                 if message.with_report:
                     self.replica.confirm(partial(self._watchers.add, link, message))
             case PageRequest(start):

@@ -12,6 +12,8 @@ from pathlib import Path
 from queue import SimpleQueue
 from random import SystemRandom
 
+from msgspec.structs import replace
+
 from samestep.core.errors import DataError, UsageError
 from samestep.core.launches import Launch
 from samestep.core.seats import Holding, Seats
@@ -104,6 +106,17 @@ class Replica:
     @property
     def voters(self) -> set[str]:
         return self._node.voters
+
+    @property
+    def serves(self) -> bool:
+        """Whether it has a seat and a vote, in a set that has had a leader since its start."""
+        node = self._node
+        return node.peers.is_seated and node.log.voter and node.heritage is None
+
+    def waive_heritage(self) -> None:
+        """The job may go on from this ledger without most of its fellows (rule 9)."""
+        if heritage := self._node.heritage:
+            self._node.heritage = replace(heritage, suffices=True)
 
     def announce(self, *, lacks_machines: bool) -> None:
         self._node.lacks_machines = lacks_machines

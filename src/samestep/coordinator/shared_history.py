@@ -77,6 +77,7 @@ class SharedFolder:
         self._world_size = 0
         self._given, self._remembered, self.own = given, remembered, own
         self._seats = Seats.of(coordinators)
+        self._tokens: list[int] = []  # Of all the ledger's runs.
         self._tenancies: dict[Location, Tenancy] = {}
         self._agents: set[int] = set()  # Those of the run's last view.
         self._has_progressed = False  # Whether this run has taken the job further.
@@ -89,6 +90,7 @@ class SharedFolder:
         self._has_had_leader = True
         if isinstance(entry, Run):
             self.idle_tokens.add(entry.token)
+            self._tokens.append(entry.token)
             self._has_progressed = False
         if isinstance(entry, View):
             has_slots = history.start and history.start.settings.slots
@@ -134,7 +136,8 @@ class SharedFolder:
     def tenancy(self, folder: Location) -> Tenancy:
         if folder not in self._tenancies:
             now, before, *_ = self._seats.lists
-            new = Tenancy(folder, now, self.own, of_a_pool=self.own_set is not None)
+            of_a_pool = self.own_set is not None
+            new = Tenancy(folder, now, self.own, of_a_pool=of_a_pool, tokens=self._tokens)
             self._tenancies.setdefault(folder, new).rename(before, now)
         return self._tenancies[folder]
 

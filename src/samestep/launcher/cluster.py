@@ -178,7 +178,7 @@ class OneMachine(Supervisor):
     def __init__(self, commands: Commands, place: int, outset: Outset | None = None) -> None:
         super().__init__(commands, fresh=False)
         self.seating = Seating(self, commands.host, outset)
-        self._place = place
+        self._place, self._began_at = place, time.monotonic()
         self.missed_end = False  # Whether it has learned of the job's end, but not from a leader.
         self._looking: asyncio.Future[Halt | None] | None = None
         self._looked_at, self._entries_at_first = 0.0, 0
@@ -194,8 +194,32 @@ class OneMachine(Supervisor):
             self.client.follow(first.next_run)
             await asyncio.sleep(self.client.repeat_s)
             first = await super().first_status()
+        first = await self._await_other_hosts(first)
         self._entries_at_first, self.client.new_host = self.client.report.entries, ""
         await self.require_own_job()
+        return first
+
+    async def _await_other_hosts(self, first: Status) -> Status:
+        """No job begins while the hosts that are missing could have most seats of an earlier one.
+
+        A shared folder would tell of that job. So would its agents, unless all may be spares.
+        """
+        commands, client, has_said = self.commands, self.client, False
+        needed = commands.crew - len(commands.addresses) // 2
+        may_have_moved = len(commands.addresses) > 1 and needed > commands.machines
+        while may_have_moved and not (client.report.entries or first.checkpoint_dir):
+            if (word := client.leaders_word) and word.hosts >= needed:
+                break
+            if not has_said and time.monotonic() > self._began_at + _PING_S:
+                why = (
+                    "since the others may have its ledgers. With --checkpoint-dir it does not wait"
+                )
+                log.warning("a new job waits for %d of its hosts, %s", needed, why)
+                has_said = True
+            await asyncio.sleep(max(_POLL_S, client.repeat_s))
+            if (first := await self._status()).over:
+                self._finish_by(first)
+                await self._unless_ended()
         return first
 
     async def require_own_job(self) -> None:

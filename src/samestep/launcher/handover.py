@@ -17,15 +17,12 @@ from samestep.protocol.consensus.heritage import LEFT_OUT
 from samestep.protocol.consensus.messages import Heritage
 from samestep.storage import adoption
 from samestep.storage.archive import Archive
+from samestep.storage.company import mark_company, read_company, remove_company
 from samestep.storage.ledger import read_log
 from samestep.storage.rollback_guard import remove_note
 from samestep.storage.run_files import RunFiles
-from samestep.system.atomic import write_durably
 from samestep.system.paths import Location
-from samestep.system.trusted_files import open_no_link
 from samestep.transport.tcp import split_address
-
-_COMPANY_FILE = "samestep.coordinators"
 
 
 def leave_former_coordinators(
@@ -58,7 +55,7 @@ def heritages(
     for folder in home.folders_of("coordinator"):
         with suppress(DataError, OSError):  # It counts as damaged.
             if (log := read_log(folder)).position.term:
-                logs[folder] = _company_of(folder), log.position, log.database_id.hex()
+                logs[folder] = read_company(folder), log.position, log.database_id.hex()
     # Ledgers of 0.3.0 have no marks. One that its host gave up there is of an earlier term.
     newest = max((at.term for company, at, _ in logs.values() if not company), default=0)
     for folder, (company, position, name) in logs.items():
@@ -78,7 +75,7 @@ def heritages(
 
 def heritages_for_run(home: RunFolder, shared: Location | None) -> dict[int, Heritage]:
     """To `run` a launched host's folder drops all other hosts. It may raise `UsageError`."""
-    note, marks = home.note(), set(map(_company_of, home.folders_of("coordinator")))
+    note, marks = home.note(), set(map(read_company, home.folders_of("coordinator")))
     marked = min((each.split(",") for each in marks - {"", LEFT_OUT}), default=[])
     former = note.elected or note.coordinators or marked
     if len(set(_hosts(former))) <= 1:
@@ -99,25 +96,13 @@ def note_company(home: RunFolder, places: Sequence[int], now: list[str]) -> None
     marks = {x: LEFT_OUT for x in home.folders_of("coordinator") if host_of(x, []) in own}
     marks |= {home.path / f"coordinator-{place}": ",".join(now) for place in places}
     for folder, mark in marks.items():
-        with suppress(OSError):  # An unmarked ledger counts for less, so a full disk is no harm.
-            if _company_of(folder) != mark:
-                _write_mark(folder / _COMPANY_FILE, mark.encode())
+        mark_company(folder, mark)
 
 
 def forget_company(home: RunFolder, places: Sequence[int]) -> None:
     """Call once `run` has a leader. Its ledgers are all here, so terms tell which are behind."""
     for place in places:
-        with suppress(OSError):
-            (home.path / f"coordinator-{place}" / _COMPANY_FILE).unlink()
-
-
-def _write_mark(path: Path, mark: bytes) -> None:
-    try:
-        write_durably(path, mark)
-    except OSError:  # An older mark must not stay. Writing over it takes no new block.
-        with open(path, "r+b", opener=open_no_link) as file:
-            file.write(mark)
-            file.truncate()
+        remove_company(home.path / f"coordinator-{place}")
 
 
 def refuse_ledgers_left_behind(home: RunFolder, shared: Location | None) -> None:
@@ -150,12 +135,6 @@ def hand_over(home: RunFolder, now: list[str], leaders: Status, shared: Location
             f"those commits, delete the ledgers in {home.path}"
         )
     home.leave_behind(now)
-
-
-def _company_of(folder: Path) -> str:
-    with suppress(FileNotFoundError):
-        return (folder / _COMPANY_FILE).read_text(errors="replace")
-    return ""
 
 
 def _has_halted(ledger: Path) -> bool:

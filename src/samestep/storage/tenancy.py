@@ -4,6 +4,9 @@ This keeps a second start from taking up the history of a job that is still runn
 that job too. Where there are file locks, the coordinators hold one. Elsewhere, as in an object
 store, the leader keeps rewriting a lease, and a newcomer watches whether it changes. No clocks are
 compared. Should both fail, the two histories diverge, and the run that finds that out halts.
+
+Hosts in another network may have the same names. So the holder also names its last run's token,
+which only its own ledgers have, and rewrites the lock's file as it would a lease.
 """
 
 import errno
@@ -13,8 +16,10 @@ import secrets
 import struct
 import threading
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
+from functools import partial
+from math import inf
 from pathlib import Path
 
 from samestep.core.errors import DataError, UsageError, trying_to
@@ -60,7 +65,7 @@ def _holder(folder: Location) -> bytes | None:
         with suppress(OSError), (folder / _LOCK).open("rb") as lock:
             asked = _FLOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
             if _FLOCK.unpack(fcntl.fcntl(lock, fcntl.F_GETLK, asked))[0] != fcntl.F_UNLCK:
-                return lock.read()
+                return lock.read().partition(b"\n")[0]
     return None
 
 
@@ -85,6 +90,13 @@ def free_if_unused(folder: Location) -> None:
             FolderClaim(folder).path.unlink(missing_ok=True)
 
 
+def _read(lock: int) -> bytes:
+    """Under a shared lock, the taking of which also makes a file server's client look again."""
+    # Unlike `flock`, `lockf` turns an exclusive lock into a shared one without letting go.
+    fcntl.lockf(lock, fcntl.LOCK_SH)
+    return os.pread(lock, 4096, 0)
+
+
 def _spelled(name: bytes) -> str:
     return name.removesuffix(_OF_A_POOL).decode(errors="replace")
 
@@ -99,8 +111,10 @@ class Tenancy:
         own: Path = Path(),
         *,
         of_a_pool: bool = False,
+        tokens: Sequence[int] = (),
     ) -> None:
-        """`own` is the folder of this coordinator's ledger."""
+        """`own` is the folder of this coordinator's ledger. `tokens` grows by those of its runs."""
+        self._tokens, self._signed_at = tokens, -inf
         self._own, self._kind = own, _OF_A_POOL * of_a_pool
         self._folder, self._ours = folder, self._name(coordinators)
         self._names = {self._ours}  # Also those of the job's earlier sets of coordinators.
@@ -118,6 +132,8 @@ class Tenancy:
         with self._turn, trying_to(f"write to {self._folder}"):
             if not self._lock(_PATIENCE_S):
                 self._renew()
+            elif self._lock_file is not None and time.monotonic() > self._signed_at + RENEW_S / 2:
+                self._renew_lock(self._lock_file)
 
     def rename(self, before: Sequence[str], now: Sequence[str]) -> None:
         """A seat has changed hands. It does not block, and the folder is told by the next hold."""
@@ -128,7 +144,7 @@ class Tenancy:
         """Raises `UsageError` unless all that they have left is a lease that nobody renews."""
         with trying_to(f"read {self._folder}"):
             if lease := self._lease():
-                self._has_lapsed(lease)
+                self._has_lapsed(lease, self._lease)
             elif tenants(self._folder):
                 raise self._in_use(holder)
 
@@ -147,7 +163,7 @@ class Tenancy:
         def remove() -> None:
             self._turn.acquire()  # For good, so that nothing renews it.
             with suppress(OSError):
-                if self._is_ours(self._lease()):
+                if self._is_ours(self._lease(), any_set=False):
                     if self._was_free:
                         free_if_unused(self._folder)
                     (self._folder / _LEASE).unlink()
@@ -175,7 +191,7 @@ class Tenancy:
         keep_readers_out(lock)
         give_up = time.monotonic() + patience_s
         try:
-            while (theirs := self._enter(lock)) not in self._names:
+            while not self._is_our_name(theirs := self._enter(lock)):
                 fcntl.lockf(lock, fcntl.LOCK_UN)
                 if time.monotonic() > give_up:
                     advice = f". If those machines are gone, delete {_LOCK} there"
@@ -193,11 +209,22 @@ class Tenancy:
     def _sign(self, lock: int) -> None:
         """Puts the present coordinators in the place of an earlier set of them."""
         if (ours := self._ours) != self._signed:
-            if os.pread(lock, 4096, 0) in self._names - {ours}:
-                os.pwrite(lock, ours, 0)
-                os.ftruncate(lock, len(ours))
-                os.fsync(lock)
+            if _read(lock).partition(b"\n")[0] in self._names - {ours}:
+                self._write(lock)
             self._signed = ours
+
+    def _renew_lock(self, lock: int) -> None:
+        """A file server may keep a dead host's lock for a while, so a namesake is only watched."""
+        read = partial(_read, lock)
+        if not self._is_ours(seen := read()):
+            self._has_lapsed(seen, read)
+        self._write(lock)
+        self._signed_at = time.monotonic()
+
+    def _write(self, lock: int) -> None:
+        os.pwrite(lock, content := self._new_lease(), 0)
+        os.ftruncate(lock, len(content))
+        os.fsync(lock)
 
     def _refuse_other_run(self, folder: Path) -> None:
         """A fork's folder is both a run's and a shared one, so a history shows that it may be."""
@@ -220,13 +247,9 @@ class Tenancy:
         except (BlockingIOError, PermissionError):
             pass
         else:
-            os.pwrite(lock, self._ours, 0)
-            os.ftruncate(lock, len(self._ours))
-            os.fsync(lock)
+            self._write(lock)
             free_if_unused(self._folder)
-        # Unlike `flock`, `lockf` turns an exclusive lock into a shared one without letting go.
-        fcntl.lockf(lock, fcntl.LOCK_SH)
-        return os.pread(lock, 4096, 0)
+        return _read(lock).partition(b"\n")[0]
 
     def _renew(self) -> None:
         if self._renewed_at is not None and time.monotonic() < self._renewed_at + RENEW_S / 2:
@@ -236,7 +259,7 @@ class Tenancy:
             is_new = True
             if seen is None:
                 create_new(path, self._new_lease())
-            elif has_lapsed := self._has_lapsed(seen):
+            elif has_lapsed := self._has_lapsed(seen, self._lease):
                 write_durably(path, self._new_lease())
                 time.sleep(RENEW_S)  # Another newcomer may have written too. The last one wins.
         if has_lapsed:
@@ -247,10 +270,10 @@ class Tenancy:
             write_durably(path, self._new_lease())
         self._renewed_at = time.monotonic()
 
-    def _has_lapsed(self, seen: bytes) -> bool:
+    def _has_lapsed(self, seen: bytes, read: Callable[[], bytes | None]) -> bool:
         """Watches another's lease. Returns False if it is given up meanwhile."""
         give_up = time.monotonic() + _LEASE_S
-        while (now := self._lease()) == seen:
+        while (now := read()) == seen:
             if time.monotonic() > give_up:
                 return True
             time.sleep(RENEW_S / 8)
@@ -265,10 +288,20 @@ class Tenancy:
             return None
 
     def _new_lease(self) -> bytes:
-        return b"%s\n%s\n" % (self._ours, secrets.token_hex(8).encode())
+        token = b"%016x" % self._tokens[-1] if self._tokens else b""
+        return b"%s\n%s\n%s\n" % (self._ours, secrets.token_hex(8).encode(), token)
 
-    def _is_ours(self, lease: bytes | None) -> bool:
-        return lease is not None and lease.partition(b"\n")[0] in self._names
+    def _is_ours(self, lease: bytes | None, *, any_set: bool = True) -> bool:
+        if lease is None:
+            return False
+        name, _, token, *_ = *lease.split(b"\n"), b"", b""
+        if self._kind and any_set:
+            return self._is_our_name(name)
+        return name in self._names and token in (b"", *(b"%016x" % x for x in self._tokens))
+
+    def _is_our_name(self, name: bytes) -> bool:
+        """A pool's earlier set may write its name late. `pool_sets` keeps those apart."""
+        return name in self._names or bool(self._kind and name.endswith(_OF_A_POOL))
 
     def _in_use(self, theirs: bytes, advice: str = "") -> UsageError:
         return UsageError(

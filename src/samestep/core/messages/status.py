@@ -160,6 +160,7 @@ class Presence(Record, frozen=True, tag=True):
     absent: tuple[str, ...] = ()  # From a leader: those of the first list whose hosts are gone.
     other_job: Launch | None = None  # Its own launch, if that is not the asker's.
     holding: Holding | None = None  # None if the asker is to learn nothing of its job.
+    hosts: int = 0  # How many have ever called this coordinator from a `launch`.
 
 
 class Report(Record, frozen=True, tag=True):

@@ -369,6 +369,7 @@ class Node:
         is_past = bool(seats.number) and self.lineage.length > seats.first_length
         if seats.epoch > own.epoch:
             is_serving = bool(own.number and (self.log.voter or self.learned))
+            is_serving &= len(self.peers.gone_on) < self.peers.majority
             return self._list in seats.lists and not (is_serving or is_past)
         if seats.epoch == own.epoch:
             is_other = is_past or (self.log.voter and seats.first != own.first)

@@ -25,6 +25,7 @@ class Peers:
         self.stranger: PeerStatus | None = None  # One that was given another list of coordinators.
         # Those without a seat that know this set, and whose logs are of this history.
         self.spares: set[str] = set()
+        self.gone_on: set[str] = set()  # Those of `others` that are in a later epoch.
         self._callers: dict[str, int] = {}  # The silence of each that knows the job by any set.
         # The ticks of silence, its own or a peer's, that a large message may yet account for.
         self.slack = 0
@@ -43,6 +44,9 @@ class Peers:
         return [address for address in everyone if address != self.me]
 
     def note_call(self, status: PeerStatus) -> None:
+        self.gone_on.discard(status.sender)
+        if status.sender in self.others and status.seats.epoch > self.seats.epoch:
+            self.gone_on.add(status.sender)
         if status.seats.is_related(self.seats):
             self._callers[status.sender] = 0
 
@@ -76,6 +80,7 @@ class Peers:
 
     def forget(self, address: str) -> None:
         self.spares.discard(address)
+        self.gone_on.discard(address)
         self.heard.pop(address, None)
         self.reachable.pop(address, None)
 
