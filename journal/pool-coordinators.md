@@ -54,5 +54,4 @@ Five planted faults fail it. It has no agents or consensus, and its listings are
 ## What is left
 
 - Rule 3 needs a listing that shows a file made before it began. Object stores and local disks give that. An NFS client may cache a listing, and no file server was tried.
-- An old leader that renews its lease in the moment before its launcher ends it may make the new set exit 2. The history is unharmed.
 - A machine with another program may form the set of an empty pool. Its agent is turned away, and it keeps the seats until another machine takes them.

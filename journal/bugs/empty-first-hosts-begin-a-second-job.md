@@ -1,16 +1,13 @@
-# Empty first hosts begin a second job beside the one whose seats have moved (open)
+# Empty first hosts began a second job beside the one whose seats had moved
 
 **Found by** an independent test of replaced coordinators.
 
-**How it shows.** Six hosts have three spares and no shared folder. Hosts 1 to 3 are lost in turn, so their seats move to 4 to 6. The job is stopped. New hosts 1 to 3 are launched first, and begin at step 0.
-Hosts 4 to 6 then resume the true job, and both run with no warning. Neither ledger is harmed, but both programs write their outputs.
+**How it showed.** Six hosts had three spares and no shared folder, and the seats had moved to hosts 4 to 6. New hosts 1 to 3 were launched first, and began at step 0. Hosts 4 to 6 then resumed the true job, and both wrote their outputs.
 
-| Otherwise | Outcome, in one run each |
-| --- | --- |
-| All six are launched together | One job, since the present coordinators call the first addresses |
-| With a shared folder, after a stop or a kill | Hosts 1 to 3 take up the history. Hosts 4 to 6 are refused, and say why |
+**Cause.** Hosts 1 to 3 see just what they would in a new job whose spares are late.
 
-**Why it is open.** Nothing on the empty hosts tells of the job. Refusing hosts 4 to 6 would stop the true job in favour of the false one. Halting the false one would let a stranger to its ledger end a job.
-Hosts 1 to 3 see just what they would in a new job whose spares are late. So they could be sure only if every such job waited for all its spares but one, or if no majority of seats could move without a shared folder.
+**Fix.** With empty ledgers and no shared folder, launchers start no agent while the missing hosts could have a majority of the seats. When those come, their coordinators call the first addresses, and the empty ones give way.
 
-**Test.** `test_one_command_does_not_run_two_jobs_after_all_seats_have_moved` is expected to fail.
+**Test.** `test_empty_first_hosts_wait_for_those_that_may_have_all_the_seats`, in `tests/faults/test_moved_seats.py`. It replaces an expected failure that required the empty hosts to commit steps by themselves, which no fix could allow.
+
+**Cost.** The very first start of a job with two or more spares and no shared folder waits for all its hosts but one.

@@ -8,4 +8,4 @@
 
 **Fix.** A coordinator takes the lock only when it leads, or has learned an entry.
 
-**Test.** The case that showed it holds. The project has no test of it on real processes yet.
+**Test.** `test_a_new_first_host_that_comes_early_does_not_lock_the_job_out`, in `tests/faults/test_moved_seats.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A host follows the set of the ledger that has come furthest, if all its hosts are listed.
 
-**Test.** The case that showed it holds. The project has no test of it on real processes yet.
+**Test.** `test_a_new_host_finds_the_seats`, in `tests/faults/test_moved_seats.py`.

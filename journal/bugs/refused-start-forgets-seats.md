@@ -8,4 +8,4 @@
 
 **Fix.** A new epoch is stored only with a leader's log, and the note is written only once a leader has answered.
 
-**Test.** The case that showed it holds. The project has no test of it on real processes yet.
+**Test.** `test_a_refused_start_keeps_the_seats`, in `tests/faults/test_moved_seats.py`.

@@ -15,4 +15,4 @@ move works, so a ledger that ended in a stop was taken for the latest.
 **Test.** `test_a_host_that_was_dropped_after_a_stop_does_not_go_on_alone`, in `tests/launcher/test_adopt.py`.
 
 **Cost.** One more command for such a shrink. A majority of the ledgers of earlier coordinators is a whole old copy of the job, and still resumes like any copy.
-`status` and `stop` on a dropped host's folder still report the halt that it saw.
+`status` on a dropped host's folder still reports the halt that it saw. [`stop` there exits 2](stopped-host-cannot-know-rest.md).

@@ -31,6 +31,12 @@ def test_each_set_that_is_cut_short_gives_the_next_twice_the_time(tmp_path, monk
     assert waits == [12, 24, 48, 12]
 
 
+def test_a_set_that_formed_beneath_the_mount_point_is_not_taken_for_the_pools(tmp_path):
+    assert pool_sets.form(tmp_path, sign(1))
+    pool_sets.show(tmp_path, pool_sets.Sign(1, "another", Seats.of(["b:1"]), 1))
+    assert pool_sets.latest(tmp_path).sign == sign(1)
+
+
 def test_a_machine_keeps_only_the_ledgers_of_the_set_before(tmp_path):
     home, folder = PoolHome(tmp_path), tmp_path / "coordinator-0"
     for number in range(1, 5):

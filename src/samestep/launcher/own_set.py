@@ -163,7 +163,8 @@ def _serve_set(commands: Commands, watch: Watch, sign: Sign) -> RunResult | None
     is_superseded = False
     with suppress(DataError):
         is_superseded = pool_sets.latest(watch.shared).claimed > sign.number
-        if end.status is not None and machine.commands.coordinators:
+        is_there = pool_sets.has_had(watch.shared, sign.number, sign.name)
+        if end.status is not None and machine.commands.coordinators and is_there:
             pool_sets.show(watch.shared, _closed(sign, end.status))
     if end is _SET_IS_GONE or (is_superseded and end.code not in (Exit.FINISHED, Exit.INTERRUPTED)):
         if machine.stopping:
@@ -185,14 +186,14 @@ async def _stay_for_folder(home: PoolHome, watch: Watch, *, is_leaving: bool) ->
         while True:
             try:
                 return await on_a_thread(partial(home.hand_in_halt, watch.shared))
-            except (DataError, UsageError) as error:
+            except DataError as error:
                 if trouble != (trouble := str(error)):
                     log.warning("this host stays while the folder lacks the job's end: %s", error)
             await asyncio.sleep(watch.every_s)
 
     task = asyncio.create_task(hand_in())
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
-    with suppress(asyncio.CancelledError, TimeoutError):
+    with suppress(asyncio.CancelledError, TimeoutError, UsageError):
         await asyncio.wait_for(task, SHARED_S if is_leaving else patience.CUT_OFF_S)
 
 
@@ -252,8 +253,6 @@ class _Machine(OneMachine):
             is_led = word is not (word := self.client.leaders_word)
             is_forming &= not is_led
             with suppress(DataError):
-                if self.commands.coordinators and (is_led or is_forming):
-                    await on_a_thread(self._show)
                 is_stranded = self.client.unled_since is not None
                 await on_a_thread(partial(watch.look, is_led=is_led, is_stranded=is_stranded))
                 seen = watch.seen.sign
@@ -265,4 +264,6 @@ class _Machine(OneMachine):
                     return self.finish(_SET_IS_GONE)
                 if seen and seen.seats.succeeds(self.client.seats):
                     self.client.call(seen.seats)
+                if self.commands.coordinators and (is_led or is_forming):
+                    await on_a_thread(self._show)
             await asyncio.sleep(watch.every_s)

@@ -72,7 +72,9 @@ def latest(folder: Location) -> Latest:
     for path in (folder / f"{_OWN}-{claimed}", archive.mark(claimed, "formed")) if claimed else ():
         with trying_to(f"read {path}"), suppress(FileNotFoundError, msgspec.DecodeError):
             sign = msgspec.json.decode(path.read_bytes(), type=Sign)
-            return Latest(claimed, formed, sign)
+            # A machine that formed a set beneath the mount point may have written it.
+            if archive.mark(claimed, "claimed").read_bytes() == sign.name.encode():
+                return Latest(claimed, formed, sign)
     return Latest(claimed, formed, None)
 
 
