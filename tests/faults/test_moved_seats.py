@@ -102,6 +102,23 @@ def test_a_dropped_host_does_not_say_that_it_has_stopped_the_job(make):
     assert refused.returncode == Exit.USAGE and "whether others have resumed it" in refused.stderr
 
 
+class Punctual(Launched):
+    """By its own clock, host 4 is launched before any halt, however slow the test is."""
+
+    hook = """
+import sys, time
+if any(each.endswith("agent-4") for each in sys.orig_argv):
+    time.time = lambda now=time.time: now() - 3600
+"""
+
+
+def test_a_spare_that_has_just_missed_a_stop_exits_with_its_code(make, tmp_path):
+    job = make(Punctual, hosts=4, spares=1, until=3, checkpoint_dir=tmp_path / "shared")
+    job.launch(1, 2, 3)
+    assert {job.code(host) for host in (1, 2, 3)} == {Exit.STOPPED}
+    assert job.launch(4, machine_timeout=0.5).code(4) == Exit.STOPPED
+
+
 def start_among(job, *names):
     job.kill(*filter(job.alive, job.processes))
     job.addresses = [job.listens.setdefault(each, job.address_for(each)) for each in names]

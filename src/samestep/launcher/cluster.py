@@ -57,6 +57,7 @@ SHARED_S = 10.0  # A shared folder that is silent for so long has hung.
 _LOOK_S = 5.0  # Between two looks at the shared history, while no leader answers.
 _PING_S = 5.0  # Between two questions of a host with no coordinator, to see if there is a leader.
 _LAST_LOOK_S = 1.0  # For other seats, before a start is refused.
+_LATE_TIMEOUTS = 6  # For so long a host that has just missed a halt waits for a next launch.
 _OTHER_SEATS = RunResult(Exit.UNAVAILABLE, "the job has other coordinators")
 
 
@@ -178,7 +179,8 @@ class OneMachine(Supervisor):
     def __init__(self, commands: Commands, place: int, outset: Outset | None = None) -> None:
         super().__init__(commands, fresh=False)
         self.seating = Seating(self, commands.host, outset)
-        self._place, self._began_at = place, time.monotonic()
+        self._place = place
+        self._began_at = self._heard_at = time.monotonic()
         self.missed_end = False  # Whether it has learned of the job's end, but not from a leader.
         self._looking: asyncio.Future[Halt | None] | None = None
         self._looked_at, self._entries_at_first = 0.0, 0
@@ -318,6 +320,7 @@ class OneMachine(Supervisor):
 
     def leaderless(self) -> None:
         words = self.client.words.values()
+        self._heard_at = time.monotonic() if words else self._heard_at
         if any(word.coordinator.waiting_for == SPENT for word in words):
             self._come_early()
         elif why := other_job.by_coordinators(words, self.commands, has_joined=self._has_started):
@@ -343,15 +346,31 @@ class OneMachine(Supervisor):
         shared, looking = self.commands.options.checkpoint_dir, self._looking
         if looking and looking.done():
             halt, self._looking = looking.result(), None
-            if halt and halt == self._shared_halt:
+            if (
+                halt
+                and halt == self._shared_halt
+                and (self._has_started or self._just_missed(halt))
+            ):
                 self.missed_end = True
                 self.finish(RunResult(halt.code, halt.reason))
             self._shared_halt = halt
         # All hosts may be waiting for a leader, so a large job's look less often.
         is_due = time.monotonic() > self._looked_at + max(_LOOK_S, self.commands.machines / 2)
-        if shared and self._has_started and is_due and not self._looking:
+        if shared and (self._has_started or self._finds_nobody) and is_due and not self._looking:
             self._looked_at = time.monotonic()
             self._looking = on_a_thread(partial(shared_halt, shared, self._entries_at_first))
+
+    @property
+    def _finds_nobody(self) -> bool:
+        """Whether no coordinator has answered for longer than a next launch would need to come."""
+        options = self.commands.options
+        silent_s = time.monotonic() - self._heard_at
+        return not options.pool and silent_s > _LATE_TIMEOUTS * options.machine_timeout
+
+    def _just_missed(self, halt: Halt) -> bool:
+        """A host that was launched long after a halt is an early one of the next run."""
+        late_s = time.time() - (time.monotonic() - self._began_at) - halt.time
+        return late_s < _LATE_TIMEOUTS / 2 * self.commands.options.machine_timeout
 
     def open_progress(self) -> Progress:
         return Progress.open() if self._place == 0 else Progress(silent=True)
