@@ -377,7 +377,7 @@ class Target:
         """Asks the job to save a checkpoint and stop, and returns its status once it has."""
         self._refuse_copy()
         self._refuse_if_sitting_out(timeout_s)
-        with self.connected() as target:
+        with self._that_hears_the_end(timeout_s).connected() as target:
             return target._stop(timeout_s)
 
     def drain(self, machine: str, within_s: float, timeout_s: float = TIMEOUT_S) -> bool:
@@ -396,6 +396,17 @@ class Target:
                 time.sleep(0.1)
                 status = target.status(timeout_s)
         return bool(named)
+
+    def _that_hears_the_end(self, timeout_s: float) -> "Target":
+        """A host that has lost its seat will have no record of the halt to read."""
+        folder = self.folder
+        if folder is None or not folder.note().successors or folder.shared():
+            return self
+        if self._run(self._own_status, timeout_s) is None:
+            return self
+        note = folder.note()
+        secret = read_secret(Path(note.secret_file) if note.secret_file else None)
+        return Target(None, tuple(note.coordinators), secret)
 
     def _stop(self, timeout_s: float) -> Status:
         while not self.ended(status := self.status(timeout_s)):

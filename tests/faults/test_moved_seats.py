@@ -4,9 +4,11 @@ import shutil
 
 import pytest
 
+from samestep.client import Target
 from samestep.core.errors import Exit
 from samestep.storage.rollback_guard import remove_note
 
+from .cluster import PATIENCE_S, SECRET
 from .test_replaced_coordinators import Changing, Launched, command, goes_on
 
 pytestmark = pytest.mark.slow
@@ -100,6 +102,37 @@ def test_a_dropped_host_does_not_say_that_it_has_stopped_the_job(make):
     assert {job.code(host) for host in job.hosts} == {Exit.STOPPED}
     refused = command("stop", "--dir", job.folder / "agent-3")
     assert refused.returncode == Exit.USAGE and "whether others have resumed it" in refused.stderr
+
+
+def test_a_stop_through_a_host_that_has_lost_its_seat_sees_the_end(make, monkeypatch):
+    job = make(Launched, hosts=4, spares=1, machine_timeout=60).launch()
+    job.status(lambda now: len(now.agents) == 4 and now.committed_steps)
+    job._target.replace_coordinator(f"{job.host(3)}:29612", f"{job.host(4)}:29612")
+    target, request = Target.of_run(job.folder / "agent-3"), Target.request
+    job.until(lambda: target.folder.note().successors)
+
+    def request_and_stall(*arguments):
+        request(*arguments)
+        assert {job.code(host) for host in job.hosts} == {Exit.STOPPED}
+
+    monkeypatch.setenv("SAMESTEP_SECRET", SECRET)
+    monkeypatch.setattr(Target, "request", request_and_stall)
+    assert target.stop(PATIENCE_S).state == "stopped"
+
+
+def test_an_adopted_ledger_does_not_follow_those_that_went_on_without_it(make):
+    job = make(Launched, hosts=3, spares=1).launch()
+    goes_on(job)
+    for hosts, launched in ([1, 4, 5], [1, 4, 5]), ([1, 2, 3], [2, 3]):
+        job.status(job.all_vote)
+        job.kill(*job.agents)
+        job.until(lambda: not job.descendants())
+        assert command("adopt", "--dir", job.folder / "agent-1").returncode == 0
+        job.hosts = hosts
+        job.launch(*launched).ask_through(hosts)
+        goes_on(job)
+    job.launch(1).status(lambda now: len(now.agents) == 3 or not job.alive("agent-1"))
+    assert "was adopted" in job.log("agent-1") and job.code(1) == Exit.USAGE
 
 
 class Punctual(Launched):

@@ -197,6 +197,6 @@ def test_a_full_disk_leaves_no_older_mark_on_a_ledger(tmp_path, monkeypatch):
 
     home = RunFolder(tmp_path)
     handover.note_company(home, [0], ["a:1", "former:2", "hosts:3"])
-    monkeypatch.setattr(handover, "write_durably", full)
+    monkeypatch.setattr("samestep.storage.company.write_durably", full)
     handover.note_company(home, [0], ["a:1", "b:2", "c:3"])
     assert (tmp_path / "coordinator-0/samestep.coordinators").read_text() == "a:1,b:2,c:3"

@@ -5,13 +5,13 @@ from itertools import count
 import pytest
 
 from samestep.core import entries
-from samestep.core.errors import Exit, UsageError
+from samestep.core.errors import DataError, Exit, UsageError
 from samestep.core.seats import Seats
 from samestep.launcher import set_watch
 from samestep.launcher.pool_home import PoolHome
 from samestep.storage import pool_sets
 from samestep.storage.archive import Archive
-from samestep.storage.claims import create_new
+from samestep.storage.claims import FolderClaim, create_new
 from samestep.storage.ledger import DATABASE, Ledger
 
 
@@ -35,6 +35,16 @@ def test_a_set_that_formed_beneath_the_mount_point_is_not_taken_for_the_pools(tm
     assert pool_sets.form(tmp_path, sign(1))
     pool_sets.show(tmp_path, pool_sets.Sign(1, "another", Seats.of(["b:1"]), 1))
     assert pool_sets.latest(tmp_path).sign == sign(1)
+
+
+def test_a_machine_that_had_no_seat_waits_for_the_mount_too(tmp_path):
+    home, shared = PoolHome(tmp_path), tmp_path / "shared"
+    home.enter(shared, sign(1))
+    FolderClaim(tmp_path / "agent-0").make(7)
+    with pytest.raises(DataError, match="Mount it"):
+        home.require_own_folder(shared)
+    assert pool_sets.form(shared, sign(1))
+    home.require_own_folder(shared)
 
 
 def test_a_machine_keeps_only_the_ledgers_of_the_set_before(tmp_path):

@@ -66,3 +66,27 @@ def test_a_host_that_sat_a_start_out_revives_no_set():
     with pytest.raises(Violation, match="learned another entry"):
         for seed in range(5):
             a_host_that_had_a_seat_sits_one_start_out(Forgetful, seed)
+
+
+class Adopting(Launcher):
+    def _enter(self, seats):
+        super()._enter(seats)
+        node = self.coordinator and self.coordinator.node
+        if self.machine.name == "a" and node and node.heritage:
+            node.heritage = replace(node.heritage, suffices=True)
+
+
+@pytest.mark.parametrize("has_moved", [False, True])
+@pytest.mark.parametrize("seed", range(4))
+def test_voters_that_sat_a_start_out_do_not_outvote_the_ledger_that_went_on(has_moved, seed):
+    job = Job(World(seed), "abcdef", Adopting)
+    job.launch("abcd", "abcd")
+    assert job.goes_on() and (not has_moved or job.move("c:2", "d"))
+    job.kill()
+    job.launch("aef", "aef")
+    assert job.goes_on()
+    job.kill()
+    job.launch("a", "abcd")
+    job.world.run(1)
+    job.launch("bcd", "abcd")
+    assert job.goes_on()

@@ -28,7 +28,13 @@ from samestep.core.messages.status import SPENT, Status
 from samestep.core.seats import Seats
 from samestep.launcher import other_job
 from samestep.launcher.commands import Commands
-from samestep.launcher.handover import hand_over, heritages, leave_former_coordinators, note_company
+from samestep.launcher.handover import (
+    hand_over,
+    heritages,
+    leave_former_coordinators,
+    note_company,
+    require_adopted_steps,
+)
 from samestep.launcher.hosts import await_own_name
 from samestep.launcher.logs import log_as
 from samestep.launcher.missed_end import note_missed_end, shared_halt
@@ -265,6 +271,8 @@ class OneMachine(Supervisor):
     def meet_leader(self, first: Status | None) -> None:
         self.commands = commands = replace(self.commands, heritages={})
         home = RunFolder(commands.folder)
+        if first is not None:
+            require_adopted_steps(home, first, commands.own_addresses)
         note_company(home, commands.coordinators, commands.addresses)
         if first is not None and not self.seating.attends:
             hand_over(home, commands.addresses, first, commands.options.checkpoint_dir)

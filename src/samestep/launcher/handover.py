@@ -115,6 +115,19 @@ def refuse_ledgers_left_behind(home: RunFolder, shared: Location | None) -> None
         )
 
 
+def require_adopted_steps(home: RunFolder, leaders: Status, own: Sequence[str]) -> None:
+    """Raises `UsageError` if the others have elected without the ledger that was adopted here."""
+    if not home.is_adopted() or (history := history_of(home)) is None:
+        return
+    has_diverged = any(each.refuses for each in leaders.coordinators if each.address in own)
+    if has_diverged or history.cursor > leaders.committed_steps:
+        raise UsageError(
+            f"the other hosts have gone on without the {history.cursor} steps of the ledger that "
+            f"was adopted in {home.path}. To keep those, stop the job and give the others an empty "
+            "--dir. To give them up, empty this one"
+        )
+
+
 def hand_over(home: RunFolder, now: list[str], leaders: Status, shared: Location | None) -> None:
     """Call on a host without a coordinator, before its agent starts. Raises `UsageError`."""
     note, hosts = home.note(), _hosts(now)

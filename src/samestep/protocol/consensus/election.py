@@ -5,6 +5,8 @@ whole set confirm them, and copies the set's most advanced log. Each stage repea
 every tick.
 """
 
+from collections.abc import Iterable
+
 from samestep.protocol.consensus.lineage import Lineage, extended, most_advanced
 from samestep.protocol.consensus.log import Log, LogCopy
 from samestep.protocol.consensus.messages import (
@@ -30,6 +32,15 @@ def promise_of(me: str, ballot: Ballot, log: Log, lineage: Lineage) -> Promise:
     if settled == length - 1:
         whole = extended(digest, log.read(settled, length).payloads[0])
     return Promise(me, ballot, log.voter, log.outline, Ending(settled, digest, whole))
+
+
+def lack_entries(lengths: Iterable[int], peers: Peers, lineage: Lineage) -> bool:
+    """Rule 13: whether a ledger at a seat's address has settled more than logs of these lengths.
+
+    A majority of voters has every commit, unless that ledger has gone on among others.
+    """
+    told = (status.most_settled for status in peers.reachable.values())
+    return max(lengths) < max([lineage.most_settled(peers.others), *told])
 
 
 class Candidate:
@@ -59,7 +70,9 @@ class Candidate:
             return not self._promises.keys() <= present.keys()
         # A promise overrules a status, which may be older or newer than it.
         voters = present | {address: p.voter for address, p in self._promises.items()}
-        return not self._peers.can_elect(voters.values())
+        others = (x.position.length for x in self._peers.reachable.values() if x.sender in present)
+        is_short = lack_entries([self._log.outline.length, *others], self._peers, self._lineage)
+        return is_short or not self._peers.can_elect(voters.values())
 
     def receive(self, message: Message) -> None:
         match message:
@@ -92,9 +105,13 @@ class Candidate:
             for address, status in self._peers.heard.items():
                 if address not in self._promises and status.boot in self.ballot.roster:
                     self._send(address, Prepare(me, self.ballot))
+            self._count(self._promises[me])  # A longer ledger that it has waited for may be gone.
 
     def _count(self, promise: Promise) -> None:
         self._promises[promise.sender] = promise
+        lengths = (each.outline.length for each in self._promises.values())
+        if lack_entries(lengths, self._peers, self._lineage):
+            return
         if self._peers.can_elect([each.voter for each in self._promises.values()]):
             # Rule 4. A member that has lost its disk since it promised has another boot id.
             self._unconfirmed = self._promises.keys() - {self._peers.me}

@@ -83,6 +83,11 @@ class Lineage:
             return diverged(stranger, other)
         return None
 
+    def most_settled(self, peers: Iterable[str]) -> int:
+        """The longest claim of these, but for those that are known to have another history."""
+        heard = (x for x in peers if x in self._claims and x not in self._strangers)
+        return max((self._claims[each].length for each in heard), default=0)
+
     def admits(self, peer: str) -> bool:
         return peer in self._admitted
 

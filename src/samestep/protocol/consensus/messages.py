@@ -129,6 +129,7 @@ class PeerStatus(_Message):
     lacks_machines: bool = False  # What that leader says of itself. See `Lead`.
     slack: int = 0  # See `Peers.slack`.
     heritage: Heritage | None = None
+    most_settled: int = 0  # The most entries that a seat's ledger has claimed to the sender.
 
 
 class Prepare(_Message):

@@ -13,7 +13,7 @@ from random import Random
 from typing import NamedTuple, Protocol
 
 from samestep.core.seats import Holding, Seats
-from samestep.protocol.consensus.election import Candidate, promise_of
+from samestep.protocol.consensus.election import Candidate, lack_entries, promise_of
 from samestep.protocol.consensus.heritage import is_minority, shortfall
 from samestep.protocol.consensus.lineage import Lineage
 from samestep.protocol.consensus.log import Log, LogDisk, Write
@@ -425,7 +425,11 @@ class Node:
 
     def _could_win(self) -> bool:
         votes = [self.log.voter, *(status.voter for status in self.peers.free())]
-        return self.peers.can_elect(votes) and not self._shortfall()
+        return self.peers.can_elect(votes) and not (self._shortfall() or self._lacks_entries())
+
+    def _lacks_entries(self) -> bool:
+        others = (status.position.length for status in self.peers.free())
+        return lack_entries([self.log.outline.length, *others], self.peers, self.lineage)
 
     def _shortfall(self) -> str | None:
         return shortfall(everyone) if (everyone := self._starting_anew()) else None
@@ -504,7 +508,8 @@ class Node:
         news = (leader, tuple(peers.heard), self.lineage.claim)
         its = peers.reachable.get(leader or "")
         lacks = its.lacks_machines if its else self.leading and self.lacks_machines
-        return PeerStatus(self._me, peers.seats, *state, *news, lacks, peers.slack, self.heritage)
+        ledgers = self.heritage, self.lineage.most_settled(peers.others)
+        return PeerStatus(self._me, peers.seats, *state, *news, lacks, peers.slack, *ledgers)
 
     # Telling the listener.
 
