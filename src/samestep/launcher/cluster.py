@@ -64,6 +64,7 @@ _LOOK_S = 5.0  # Between two looks at the shared history, while no leader answer
 _PING_S = 5.0  # Between two questions of a host with no coordinator, to see if there is a leader.
 _LAST_LOOK_S = 1.0  # For other seats, before a start is refused.
 _LATE_TIMEOUTS = 6  # For so long a host that has just missed a halt waits for a next launch.
+_COMPARISON_S = 30.0  # A coordinator that takes longer is copying the ledger, or has a bad disk.
 _OTHER_SEATS = RunResult(Exit.UNAVAILABLE, "the job has other coordinators")
 
 
@@ -205,7 +206,20 @@ class OneMachine(Supervisor):
         first = await self._await_other_hosts(first)
         self._entries_at_first, self.client.new_host = self.client.report.entries, ""
         await self.require_own_job()
+        if (home := RunFolder(self.commands.folder)).is_adopted():
+            require_adopted_steps(home, await self._once_compared(), self.commands.own_addresses)
         return first
+
+    async def _once_compared(self) -> Status:
+        """The status, when the ledgers here have been found to agree with the leader's, or not."""
+        give_up = time.monotonic() + _COMPARISON_S
+        while True:
+            status = await self._status()
+            own = (x for x in status.coordinators if x.address in self.commands.own_addresses)
+            is_known = all(x.refuses or not x.waiting_for for x in own)
+            if is_known or status.over or time.monotonic() > give_up:
+                return status
+            await asyncio.sleep(self.client.repeat_s)
 
     async def _await_other_hosts(self, first: Status) -> Status:
         """No job begins while the hosts that are missing could have most seats of an earlier one.
@@ -271,8 +285,6 @@ class OneMachine(Supervisor):
     def meet_leader(self, first: Status | None) -> None:
         self.commands = commands = replace(self.commands, heritages={})
         home = RunFolder(commands.folder)
-        if first is not None:
-            require_adopted_steps(home, first, commands.own_addresses)
         note_company(home, commands.coordinators, commands.addresses)
         if first is not None and not self.seating.attends:
             hand_over(home, commands.addresses, first, commands.options.checkpoint_dir)
