@@ -2,6 +2,9 @@
 
 Hosts keep their disks, and one at a time may come back with an old or an empty one. The launchers
 choose their seats as the real ones do. There is no shared folder, so nothing may ever be lost.
+
+It has no agents, whose folders refuse a new job on three empty first hosts. So a rare seed that
+draws such a launch fails at entry 0.
 """
 
 from samestep.core.messages.status import CoordinatorStatus, Presence

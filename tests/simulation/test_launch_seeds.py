@@ -5,6 +5,10 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
+from samestep.core.messages.status import CoordinatorStatus, Presence
+from samestep.core.seats import Holding, Seats
+from samestep.protocol.choice_of_seats import Outset
+from samestep.protocol.consensus.lineage import Lineage
 from samestep.protocol.succession import host_in
 
 from .launches import Job, Launcher
@@ -16,6 +20,19 @@ from .world import Violation, World, require
 def test_a_job_has_one_history_wherever_it_is_launched():
     events = sum((run_seed("launches", seed) for seed in range(20)), Counter())
     assert events.keys() >= {"seat moved", "resumed", "refused", "disk rollback"}
+
+
+def test_an_old_ledger_that_has_left_the_last_set_does_not_take_the_others_along():
+    listed = Seats.of(["a:0", "b:1", "c:2"])
+    last = listed.replacing("a:0", "d:0", line=1, length=5)
+
+    def choice(settled):
+        word = Presence(
+            0, CoordinatorStatus("a:0"), listed.after(last), holding=Holding(last, settled)
+        )
+        return Outset(listed, "abcd", [Holding(last, 50)]).choose([word])
+
+    assert (choice(20), choice(50)) == (last, listed.after(last))
 
 
 class Forgetful(Launcher):
@@ -60,9 +77,10 @@ def a_host_that_had_a_seat_sits_one_start_out(launcher, seed):
     require(job.goes_on(), "no progress")
 
 
-def test_a_host_that_sat_a_start_out_revives_no_set():
+def test_a_host_that_sat_a_start_out_revives_no_set(monkeypatch):
     for seed in range(5):
         a_host_that_had_a_seat_sits_one_start_out(Launcher, seed)
+    monkeypatch.setattr(Lineage, "most_settled", lambda *_: 0)  # Rule 13 would hide their fault.
     with pytest.raises(Violation, match="learned another entry"):
         for seed in range(5):
             a_host_that_had_a_seat_sits_one_start_out(Forgetful, seed)

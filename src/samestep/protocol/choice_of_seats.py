@@ -24,6 +24,9 @@ class Outset:
     is_last_command: bool = False  # Whether it had these `hosts` when it last met a leader.
     former_name: str = ""  # Of one of the first hosts, if it had another then.
 
+    def __post_init__(self) -> None:
+        self._own_settled = _longest(self.holdings)
+
     def hear(self, called: Seats, words: Collection[Presence]) -> None:
         """`called` is the set to which coordinators have sent it."""
         told = [Holding(called)] if called.number else []
@@ -44,10 +47,12 @@ class Outset:
         is_same_job = self.listed.first in last.lists and bool(serving or self.is_last_command)
         if ports_of(last) != ports_of(self.listed) or not (hosts <= {*self.hosts} or is_same_job):
             return False
-        is_given_up = self.former_name in hosts or any(
+        # An old ledger may have learned of that set and then left it, so it has no say in this.
+        near = _longest(self.holdings) - 1
+        is_given_up = (self.former_name in hosts and self._own_settled >= near) or any(
             word.seats.epoch > last.epoch and word.seats.first == self.listed.first
             for word in words
-            if word.holding and word.holding.seats == last
+            if word.holding and word.holding.seats == last and word.holding.settled >= near
         )
         return not is_given_up or any(word.leads for word in serving)
 
@@ -58,11 +63,15 @@ def last_set(holdings: Collection[Holding]) -> Seats | None:
     Epochs order only the ledgers that come that near, since coordinators that take a history up
     from a shared folder count theirs from 0.
     """
-    longest = max((each.settled for each in holdings), default=0)
+    longest = _longest(holdings)
     near = [each for each in holdings if each.settled >= longest - 1]
     best = max(near, key=lambda x: (x.seats.order if x.seats else (), x.settled), default=Holding())
     later = [each.seats for each in holdings if each.seats and best.leads_to(each.seats)]
     return max(later, key=lambda seats: (seats.order, seats.line), default=best.seats)
+
+
+def _longest(holdings: Collection[Holding]) -> int:
+    return max((each.settled for each in holdings), default=0)
 
 
 def ports_of(seats: Seats) -> list[str]:
