@@ -45,6 +45,7 @@ POOL = "--dir run --pool 1-2 --checkpoint-dir shared"
         ("run --dir gs://bucket job.py", "is a URL"),
         ("fork run --at 0 --dir hdfs:///fork", "is a URL"),
         ("timeline --dir run -o s3://bucket/trace", "is a URL"),
+        ("steps --dir run --tensorboard memory://board", "is a URL"),
         ("index job.py s3://bucket/data", "is a URL"),
         ("launch --dir run job.py", "--hosts, or give --pool"),
         ("launch --dir run --hosts a --coordinators a:1 job.py", "their number"),

@@ -4,7 +4,9 @@ import csv
 import json
 import re
 import shlex
+import textwrap
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
@@ -55,3 +57,30 @@ def test_every_change_has_the_effect_that_the_runbook_says(shell):
     order = samestep.Order(phases, seed=7, global_batch=16)
     ids = [each for step in range(450) for each in order.ids(step, 0, 1).tolist()]
     assert len(set(ids)) == len(ids) and max(ids) >= 8000
+
+
+@pytest.mark.parametrize(
+    ("kind", "setting"),
+    [
+        ("LambdaLR", lambda step: 1 - step / 400),
+        ("CosineAnnealingLR", 400),
+        ("StepLR", 35),
+        ("ExponentialLR", 0.99),
+        ("LinearLR", 0.5),
+    ],
+)
+def test_the_edit_for_a_new_rate_scales_the_rest_of_the_schedule(kind, setting):
+    torch = pytest.importorskip("torch")
+    diff = re.search(r"## A new rate.*?```diff\n(.*?)```", PAGE.read_text(), re.S)[1]
+
+    def rates(code):
+        optimizer = torch.optim.SGD([torch.zeros(1)], lr=0.01)
+        scheduler = getattr(torch.optim.lr_scheduler, kind)(optimizer, setting)
+        for number in range(110):
+            yield optimizer.param_groups[0]["lr"]
+            optimizer.step()
+            step = SimpleNamespace(number=number)
+            exec(code, {"step": step, "optimizer": optimizer, "scheduler": scheduler})
+
+    wanted = [rate * (0.3 if at > 100 else 1) for at, rate in enumerate(rates("scheduler.step()"))]
+    assert list(rates(textwrap.dedent(re.sub("(?m)^.", "", diff)))) == pytest.approx(wanted)

@@ -16,6 +16,7 @@ from samestep.core.entries import (
     Checkpoint,
     Commit,
     Fork,
+    Halt,
     Machine,
     Settings,
     Start,
@@ -23,11 +24,14 @@ from samestep.core.entries import (
     Timing,
     View,
 )
+from samestep.core.errors import Exit
 from samestep.core.order.order import ORDER_VERSION
 from samestep.core.order.shuffle import FullShuffle
 from samestep.core.order.steps import BatchSchedule
+from samestep.launcher.renumber import mark_host
 from samestep.protocol.consensus import Block, Outline, Write
-from samestep.storage.archive import Archive
+from samestep.protocol.consensus.lineage import digests_of
+from samestep.storage.archive import Archive, Segment
 from samestep.storage.checkpoints import Checkpoints
 from samestep.storage.ledger import DATABASE, Ledger
 
@@ -126,6 +130,32 @@ def test_one_damaged_copy_of_three_fails(tmp_path, failures, damage):
         path.unlink()
     assert list(found := failures()) == ["copies"]
     assert "coordinator-1" in found["copies"]
+
+
+@pytest.mark.parametrize(
+    ("empty", "is_lost"), [("0", False), ("2", True), ("2-former0", False), ("3", False)]
+)
+def test_a_folder_with_no_ledger_fails_only_if_its_seat_is_here(tmp_path, failures, empty, is_lost):
+    (tmp_path / "run.json").write_text(json.dumps({"coordinators": ["a:1", "b:2", "b:3"]}))
+    store(tmp_path / "coordinator-1", story())
+    mark_host(tmp_path / f"coordinator-{empty}", "b")
+    assert list(failures()) == ["copies"] * is_lost
+
+
+@pytest.mark.parametrize("code", [Exit.STOPPED, Exit.FAILED])
+@pytest.mark.parametrize("kept", [0, -2, -1])
+def test_the_shared_history_of_a_stopped_job_must_have_every_commit(tmp_path, failures, kept, code):
+    (tmp_path / "run.json").write_text(json.dumps({"checkpoint_dir": "shared"}))
+    (shared := tmp_path / "shared").mkdir()
+    view, *steps = story()
+    told = [replace(view, shared=str(shared)), *steps, Halt(code, "it ended", (), 0.0)]
+    store(tmp_path / "coordinator-0", told)
+    if saved := [entries.encode(each) for each in told[:kept]]:
+        Archive(shared).write(Segment(0, len(saved), digests_of(saved)[-1]), saved)
+    if code is Exit.STOPPED and kept != -1:
+        assert f"{shared}/history lacks" in failures()["copies"]
+    else:
+        assert failures() == {}
 
 
 def test_a_ledger_that_was_rolled_back_behind_a_checkpoint_fails(tmp_path, failures):

@@ -33,6 +33,7 @@ def fork(
     )
     skipping = f", to skip steps {spell_runs(skips)}" if skips else ""
     print(f"forked at step {at}{skipping}. Continue with: samestep run --dir {folder} SCRIPT")
+    print("A pool that goes on from it needs `samestep resume` before its machines start")
 
 
 def _steps(text: str, at: int) -> tuple[int, int]:

@@ -94,10 +94,10 @@ def _rows(status: Status) -> Iterator[tuple[str, str]]:
         yield "state", f"{status.state}, and a resume changed nothing: {halt.reason}"
     elif halt and status.state != "finished":
         yield "state", f"{status.state}: {halt.reason}"
+    elif status.state == "interrupted" and not status.coordinators:
+        yield "state", "running or interrupted: this is the shared folder's copy, which may lag"
     else:
         yield "state", status.state
-    if status.state == "interrupted" and not status.coordinators:
-        yield "", "or still running: this is the shared folder's copy, as of the last checkpoint"
     yield "progress", headline(status)
     yield "job", status.job and f"{status.job}, run {status.run}"
     yield "digest", status.digest

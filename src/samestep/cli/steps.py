@@ -15,7 +15,7 @@ from samestep.cli.options import Folder
 from samestep.core.entries import Commit, Entry, decode
 from samestep.core.errors import UsageError
 from samestep.postmortem.curves import write_events
-from samestep.postmortem.series import means_of, rows_of
+from samestep.postmortem.series import means_of, table_of
 from samestep.protocol.commit_index import distinct
 from samestep.protocol.metric_rows import Rows
 from samestep.storage.run_files import RunFiles
@@ -40,7 +40,7 @@ def steps(
     """List each step's loss and other metrics."""
     if as_csv + plot + bool(tensorboard) > 1:
         raise UsageError("give either --csv or --plot or --tensorboard")
-    rows = rows_of(_entries(folder))
+    rows = table_of(_entries(folder))
     known = list({name: None for row in rows.values() for name in row})
     if unknown := [name for name in names or () if name not in known]:
         raise UsageError(f"this job has no metric {unknown[0]!r}; it has {known or 'none'}")

@@ -22,6 +22,7 @@ class Copies:
     sound: dict[str, list[bytes]] = field(default_factory=dict)
     damaged: list[str] = field(default_factory=list)
     unread: list[str] = field(default_factory=list)
+    shared: str | None = None  # The shared copy's place. An empty one is not among `sound`.
 
     def add_folders(self, folders: list[Path]) -> None:
         terms = {}
@@ -41,13 +42,14 @@ class Copies:
 
     def add_archive(self, checkpoint_dir: Location) -> None:
         archive = Archive(checkpoint_dir)
+        self.shared = str(archive.path)
         try:
             if payloads := archive.read():
                 # It has only committed entries. A lost leader's last one may never have been.
                 for own in self.sound.values():
                     if len(own) <= len(payloads) and own[-1:] != payloads[len(own) - 1 : len(own)]:
                         del own[-1:]
-                self.sound[str(archive.path)] = payloads
+                self.sound[self.shared] = payloads
         except DataError as error:
             self.damaged.append(str(error))
 
@@ -67,7 +69,8 @@ class Copies:
         """The copy to check further. `check_agreement` fails unless it continues every other."""
         return max(self.sound.values(), key=len, default=[])
 
-    def check_agreement(self) -> str:
+    def check_agreement(self, owed: int = 0) -> str:
+        """Any copy may lag, but the shared one must have `owed` entries."""
         if self.damaged:
             raise DataError("; ".join(self.damaged))
         longest = self.longest()
@@ -78,6 +81,13 @@ class Copies:
                 raise DataError(f"{place} and {source} differ at entry {at}")
             if len(payloads) < len(longest):
                 told.append(f"{place} lacks the last {len(longest) - len(payloads):,}")
+        if self.shared and (saved := len(self.sound.get(self.shared, ()))) < owed:
+            raise DataError(
+                f"{self.shared} lacks commits that it had when the job ended: it has {saved:,} of "
+                f"{owed:,} entries. Mount or restore it, and keep the ledgers until then"
+            )
+        if self.shared and self.shared not in self.sound:
+            told.append(f"{self.shared} has none")
         return "; ".join(told + [f"{place} was not reached" for place in self.unread])
 
 

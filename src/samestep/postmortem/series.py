@@ -8,10 +8,20 @@ from samestep.protocol.metric_rows import RowBuilder, Rows
 
 
 def rows_of(ledger: Iterable[Entry]) -> Rows:
+    """Under the program's own names, so a metric hides the result of its name."""
+    return _built(ledger).rows
+
+
+def table_of(ledger: Iterable[Entry]) -> Rows:
+    """A result that has ever differed from the metric of its name is numbered in every row."""
+    return _built(ledger).table
+
+
+def _built(ledger: Iterable[Entry]) -> RowBuilder:
     builder = RowBuilder()
     for entry in ledger:
         builder.add(entry)
-    return builder.rows
+    return builder
 
 
 def means_of(rows: Rows, steps: int) -> Rows:

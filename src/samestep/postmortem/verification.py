@@ -8,9 +8,10 @@ import msgspec
 
 from samestep.client import Target
 from samestep.core.entries import Fork
-from samestep.core.errors import DataError, UsageError
+from samestep.core.errors import DataError, Exit, UsageError
 from samestep.core.reduce.spec import runs
 from samestep.data.overlap import overlaps
+from samestep.launcher.renumber import host_of
 from samestep.postmortem.audit import check_chain, check_checkpoints, check_coverage
 from samestep.postmortem.audited_shares import Share, audited_shares
 from samestep.postmortem.copies import Copies
@@ -21,6 +22,7 @@ from samestep.storage.checkpoints import Checkpoints
 from samestep.storage.ledger import DATABASE
 from samestep.storage.run_files import RunFiles
 from samestep.system.paths import Location
+from samestep.transport.tcp import split_address
 
 
 class Check(msgspec.Struct):
@@ -93,8 +95,10 @@ def verify_job(
         repeats.extend(overlaps(manifest, within_phases=True))
         return check_coverage(ledger, ledger.order(manifest))
 
+    # A folder that the user names may be a backup, and one that a start has noted may be new.
+    owed = 0 if moving or (home and shared != home.shared()) else _owed_by_shared(history)
     checks = {
-        "copies": _outcome(copies.check_agreement),
+        "copies": _outcome(lambda: copies.check_agreement(owed)),
         "chain": _outcome(lambda: check_chain(ledger)),
         "checkpoints": _outcome(checkpoints),
     }
@@ -130,6 +134,15 @@ def _read_copies(target: Target, shared: Location | None, timeout_s: float) -> C
     return copies
 
 
+def _owed_by_shared(history: History) -> int:
+    """How many entries the shared copy had for certain: a stop or a finish waits for it."""
+    halt = None if history.runs.is_open else history.halt
+    is_good = halt is not None and halt.code in (Exit.FINISHED, Exit.STOPPED)
+    if is_good and history.cursor and history.shared_folders:
+        return history.commits.index_of(history.cursor - 1) + 1
+    return 0
+
+
 def _holds_whole_job(home: RunFiles) -> bool:
     """Whether `samestep run` made the folder. A host of `launch` may keep a `secret` there too."""
     is_local = all(each.startswith("127.0.0.1:") for each in home.note().coordinators)
@@ -142,7 +155,15 @@ def _ledgers(home: RunFiles) -> list[Path]:
         # A fork's first run makes its ledgers before it starts an agent, and may end in between.
         return [each for each in home.ledgers() if (each / DATABASE).exists()]
     expected = len(home.note().coordinators) if _holds_whole_job(home) else 0
-    return sorted({*home.ledgers(), *(home.path / f"coordinator-{n}" for n in range(expected))})
+    used = (x for x in home.ledgers() if (x / DATABASE).exists() or not _is_vacated(home, x))
+    return sorted({*used, *(home.path / f"coordinator-{n}" for n in range(expected))})
+
+
+def _is_vacated(home: RunFiles, folder: Path) -> bool:
+    """Whether the host that made this folder is known not to have its seat any more."""
+    seats = enumerate(home.note().coordinators)
+    hosts = {f"coordinator-{place}": split_address(address)[0] for place, address in seats}
+    return bool(hosts) and host_of(folder, []) not in (None, hosts.get(folder.name))
 
 
 def _outcome(check: Callable[[], str]) -> Check:

@@ -2,10 +2,13 @@
 
 A step's results are in its commit. What its pass left in `step.metrics` is in the next commit, or
 in a checkpoint or a trial before that. Only a follower's metrics and a fork's come later.
+
+A metric that only repeats the result of its name shares that name. Once the two have differed, the
+name is the metric's, and the result is numbered.
 """
 
 from bisect import bisect_left
-from collections.abc import Callable
+from collections.abc import Callable, Container, Mapping
 from typing import NamedTuple
 
 from samestep.core.entries import (
@@ -26,6 +29,12 @@ Rows = dict[int, Row]
 """By step."""
 
 
+def _differing(results: Row, metrics: Row) -> list[str]:
+    both = results.keys() & metrics.keys()
+    # NaN does not equal itself.
+    return [x for x in both if results[x] != metrics[x] and repr(results[x]) != repr(metrics[x])]
+
+
 class RowBuilder:
     """Takes entries in the ledger's order, from some commit on. `keys` are that commit's."""
 
@@ -40,6 +49,25 @@ class RowBuilder:
     def rows(self) -> Rows:
         added = self._metrics
         return {at: row | added[at] if at in added else row for at, row in self._results.items()}
+
+    @property
+    def table(self) -> Rows:
+        parted = {
+            x
+            for at, row in self._metrics.items()
+            for x in _differing(self._results.get(at, {}), row)
+        }
+        return {step: self.row(step, parted) for step in self._results}
+
+    def row(self, step: int, parted: Container[str]) -> Row:
+        """`parted` has the names that are a metric's even if this step does not show that."""
+        results, metrics = self._results[step], self._metrics.get(step, {})
+        differing = _differing(results, metrics)
+        if taken := [name for name in results if name in parted or name in differing]:
+            numbered = distinct([*(results | metrics), *taken])[-len(taken) :]
+            names = dict(zip(taken, numbered, strict=True))
+            results = {names.get(name, name): value for name, value in results.items()}
+        return results | metrics if metrics else results
 
     def add(self, entry: Entry) -> None:
         if isinstance(entry, Commit):
@@ -79,14 +107,27 @@ class RowIndex:
         self._commits = commits
         self._late: list[_Late] = []
         self._length = self._cursor = 0
+        self._scalars: Mapping[int, int | float] = {}  # The last commit's.
+        self._parted_at: dict[str, int] = {}  # Where each result first differed from its metric.
 
     def add(self, index: int, entry: Entry, restored_at: int) -> None:
+        """Call it before the `CommitIndex` gets the entry."""
         self._length = index + 1
-        self._cursor += isinstance(entry, Commit)
-        match entry.commit if isinstance(entry, Trial) else entry:
+        carrier = entry.commit if isinstance(entry, Trial) else entry
+        if isinstance(carrier, Commit | Checkpoint) and carrier.step == self._cursor:
+            self._note_parted(carrier.metrics)
+        if isinstance(entry, Commit):
+            self._cursor, self._scalars = self._cursor + 1, entry.scalars
+        match carrier:
             case Commit(late_metrics=late) | Checkpoint(late_metrics=late) | Fork(metrics=late):
                 if late:
                     self._late.append(_Late(index, min(late), restored_at))
+
+    def _note_parted(self, metrics: Row) -> None:
+        keys = self._commits.keys
+        results = {keys[at]: value for at, value in self._scalars.items() if at < len(keys)}
+        for name in _differing(results, metrics):
+            self._parted_at.setdefault(name, self._cursor - 1)
 
     def rows(self, steps: range, read: Callable[[int], Entry]) -> tuple[Row, ...]:
         """The rows of these committed steps. `read` gives the ledger's entry at an index."""
@@ -99,5 +140,7 @@ class RowIndex:
         for late in self._late[bisect_left(self._late, end, key=lambda each: each.place) :]:
             if late.first < steps.stop:
                 builder.add_metrics(read(late.place), late.restored_at)
-        rows = builder.rows
-        return tuple(rows[step] for step in steps)
+        return tuple(
+            builder.row(step, {name for name, since in self._parted_at.items() if since <= step})
+            for step in steps
+        )
