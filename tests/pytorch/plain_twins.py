@@ -4,6 +4,7 @@ Every rank prints a hash of what training changed. A batch is a power of two, so
 gradient by it rounds nothing.
 """
 
+import copy
 import ctypes
 import hashlib
 import sys
@@ -11,7 +12,7 @@ import sys
 import numpy as np
 import torch
 from torch import nn, optim
-from torch.nn.utils import prune
+from torch.nn.utils import parametrizations, prune
 from torch.utils.checkpoint import checkpoint
 
 import samestep
@@ -23,6 +24,8 @@ DATA = samestep.Manifest.from_counts([4 * STEPS])
 
 class Program:
     """The model is large enough for `train` to share its update."""
+
+    clip = None
 
     def __init__(self):
         self.x = torch.randn(4 * STEPS, 5)
@@ -40,6 +43,11 @@ class Program:
 
     def loss(self, x):
         return (self.model(x) - x.sum(1, keepdim=True)).square().mean()
+
+    def update(self):
+        if self.clip:
+            nn.utils.clip_grad_norm_(self.model.parameters(), self.clip)
+        self.optimizer.step()
 
     def after_update(self, number):
         """The rest of the loop's pass."""
@@ -230,6 +238,37 @@ class ReplacesItsOptimizer(Program):
             self.state["optimizer"] = self.optimizer = optim.AdamW(self.model.parameters(), 1e-4)
 
 
+class ReplacesItsModel(Program):
+    clip = 0.1
+
+    def after_update(self, number):
+        if number in (2, 6):
+            self.state["model"] = self.model = copy.deepcopy(self.model)
+            self.state["optimizer"] = self.optimizer = self.make_optimizer()
+
+
+class RenamesItsParameters(Program):
+    def after_update(self, number):
+        if number == 1:
+            prune.l1_unstructured(self.model[0], "weight", 0.3)
+            self.model[2] = nn.Sequential(self.model[2], nn.ReLU())
+            parametrizations.spectral_norm(self.model[4], "bias")
+        if number == 3:
+            prune.remove(self.model[0], "weight")
+
+
+class HoldsTheOptimizersState(Program):
+    def make_optimizer(self):
+        optimizer = super().make_optimizer()
+        self.unused = optimizer.state
+        return optimizer
+
+
+class TransposesAWeight(Program):
+    def build(self):
+        self.model[2].weight.data = self.model[2].weight.data.t()
+
+
 class ReadsAWeightByItsAddress(Program):
     def build(self):
         self.address = self.model[2].weight.data_ptr()
@@ -261,7 +300,7 @@ def plain(program):
         for each in program.state.values():
             each.zero_grad()
         program.loss(program.x[order.ids(number, 0, 1)]).backward()
-        program.optimizer.step()
+        program.update()
         program.after_update(number)
 
 
@@ -271,12 +310,12 @@ def with_samestep(program, loop):
 
     with samestep.join(DATA, state=program.state, **SETTINGS) as job:
         if loop in ("train", "shard"):
-            arguments = job, program.model, program.optimizer, loss
+            arguments = job, program.model, program.optimizer, loss, program.clip
             for step, _ in samestep.torch.train(*arguments, shard=loop == "shard"):
                 program.after_update(step.number)
         else:
             for step, _ in samestep.torch.backward(job, program.model, loss):
-                program.optimizer.step()
+                program.update()
                 program.after_update(step.number)
 
 

@@ -6,6 +6,8 @@ from pathlib import Path
 
 import pytest
 
+import samestep
+
 pytestmark = pytest.mark.slow
 torch = pytest.importorskip("torch")
 
@@ -32,6 +34,8 @@ has_grad_dtype = pytest.mark.skipif(not hasattr(torch.Tensor, "grad_dtype"), rea
         pytest.param("WiderGradients", marks=has_grad_dtype),
         "PrunesTwice",
         "ReplacesItsOptimizer",
+        "ReplacesItsModel",
+        "RebindsInTheLoss",
         "ReadsAWeightByItsAddress",
         "Scripted",
     ],
@@ -48,12 +52,30 @@ def test_a_program_ends_as_in_plain_pytorch(shell, name):
     assert results(run("train")) == {wanted}
 
 
-@pytest.mark.parametrize("name", ["PrunesTwice", "ViewsAWeightInABuffer", "RebindsInTheLoss"])
+@pytest.mark.parametrize(
+    "name",
+    [
+        "PrunesTwice",
+        "ViewsAWeightInABuffer",
+        "RebindsInTheLoss",
+        "RenamesItsParameters",
+        "HoldsTheOptimizersState",
+        "ReadsAWeightByItsAddress",
+    ],
+)
 def test_a_resumed_sharded_program_ends_as_in_plain_pytorch(shell, name):
     [wanted] = results(shell.run(JOB, "plain", name, program=[sys.executable]))
     run = "run", "--dir", "run", "--workers", 2
     shell.run(*run, "--until", 5, JOB, "shard", name, code=75)
     assert results(shell.run(*run, JOB, "shard", name)) == {wanted}
+
+
+def test_load_sharded_gives_a_transposed_weights_moments_in_its_own_axes(shell, tmp_path):
+    for loop in "backward", "shard":
+        shell.run("run", "--dir", tmp_path / loop, JOB, loop, "TransposesAWeight")
+    wanted = samestep.load_state(tmp_path / "backward")["optimizer"]["state"][2]["exp_avg"]
+    found = samestep.load_sharded(tmp_path / "shard")["2.weight"]["exp_avg"]
+    assert (found == wanted.numpy()).all()
 
 
 def results(command):

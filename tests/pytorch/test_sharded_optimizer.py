@@ -16,6 +16,7 @@ from torch import nn, optim  # noqa: E402
 from torch.nn.utils import prune  # noqa: E402
 
 from samestep.torch.sharded.optimizer import ShardedOptimizer  # noqa: E402
+from samestep.torch.sharded.parameters import Parameters  # noqa: E402
 from samestep.torch.sharded.update import WHOLE, PieceUpdate  # noqa: E402
 from samestep.torch.shared.rules import ELEMENTWISE  # noqa: E402
 
@@ -54,9 +55,10 @@ def test_pieces_follow_torchs_update_of_float32_weights(kind, dtype):
     assert not torch.equal(master.view(-1)[6:], first.float().view(-1)[6:])
 
 
-def shard(model, optimizer):
-    state = State({"model": model, "optimizer": optimizer})
-    return ShardedOptimizer(model, optimizer, state, lambda: None, 3), state
+def shard(model, optimizer, state=None):
+    state = state or State({"model": model, "optimizer": optimizer})
+    first = Parameters(model, optimizer)
+    return ShardedOptimizer(model, optimizer, first, state, lambda: None, 3), state
 
 
 class Own(optim.Adam):
@@ -102,7 +104,7 @@ def test_what_cannot_be_sharded_is_named(message):
 def test_a_model_off_the_cpu_is_refused():
     model = nn.Linear(2, 3, device="meta")
     with pytest.raises(UsageError, match="'weight' is on meta"):
-        ShardedOptimizer(model, optim.Adam(model.parameters()), State({}), lambda: None, 3)
+        shard(model, optim.Adam(model.parameters()), State({}))
 
 
 @pytest.mark.parametrize(
@@ -112,6 +114,12 @@ def test_a_model_off_the_cpu_is_refused():
         ("optimizer.state.get(model.weight)", "uses optimizer.state"),
         ("list(optimizer.state.values())", "uses optimizer.state"),
         ("optimizer.state.clear()", "uses optimizer.state"),
+        ("alias.clear()", "uses optimizer.state"),
+        ("alias.pop(model.weight, None)", "uses optimizer.state"),
+        ("alias[model.weight] = {}", "uses optimizer.state"),
+        ("alias[model.weight].get('exp_avg')", "uses optimizer.state"),
+        ("[x.clear() for x in alias.values()]", "uses optimizer.state"),
+        ("copy.deepcopy(alias)", "uses optimizer.state"),
         ("optimizer.state_dict()", "uses optimizer.state"),
         ("copy.deepcopy(optimizer)", "uses optimizer.state"),
         ("optimizer.load_state_dict(earlier)", "uses optimizer.state"),
@@ -122,9 +130,10 @@ def test_a_model_off_the_cpu_is_refused():
 def test_a_pass_that_needs_the_whole_optimizer_is_stopped(code, message):
     optimizer = optim.Adam([(model := nn.Linear(2, 3)).weight])
     scope = {"model": model, "optimizer": optimizer, "earlier": optimizer.state_dict()}
+    scope["alias"] = optimizer.state
     shards, _ = shard(model, optimizer)
     with pytest.raises(UsageError, match=message):
-        exec(f"{code}; shards.end_pass()", scope | {"copy": copy, "torch": torch, "shards": shards})
+        exec(f"{code}; shards.check()", scope | {"copy": copy, "torch": torch, "shards": shards})
 
 
 def test_state_that_is_turned_on_late_is_refused():
@@ -136,22 +145,20 @@ def test_state_that_is_turned_on_late_is_refused():
         ours.step(torch.ones(200))
 
 
-def test_only_a_weight_with_no_view_moves_and_the_state_does_not_show_it():
+def test_no_weight_moves():
     model = nn.Sequential(nn.Linear(200, 100), nn.Linear(200, 100))
     state = State({"model": model, "optimizer": (optimizer := optim.Adam(model.parameters()))})
     view, address, layout = model[0].weight.detach(), model[1].weight.data_ptr(), state.layout()
-    ShardedOptimizer(model, optimizer, state, lambda: None, 3)
+    shard(model, optimizer, state)
     assert model[0].weight.data_ptr() == view.data_ptr()
-    assert model[1].weight.data_ptr() != address
+    assert model[1].weight.data_ptr() == address
     assert state.layout() == layout
 
 
 def test_weights_whose_channels_come_last_count_as_saved():
     model = nn.Conv2d(16, 130, 3).to(memory_format=torch.channels_last)
     values = {"model": model, "optimizer": (optimizer := optim.Adam(model.parameters()))}
-    weights = Link.of(
-        ShardedOptimizer(model, optimizer, State(values), lambda: None, 3).sharded
-    ).weights
+    weights = Link.of(shard(model, optimizer)[0].sharded).weights
     weights.require_saved(values)
     with pytest.raises(UsageError, match="must be in `state`"):
         weights.require_saved({"gaps": model.weight.detach()[:, ::3], "bias": model.bias})
@@ -162,6 +169,8 @@ def test_a_parameter_that_pruning_renames_is_still_followed():
     shards, _ = shard(model, optim.Adam(model.parameters()))
     prune.l1_unstructured(model, "weight", 0.5)
     model.weight_orig.data = model.weight_orig.data.clone()
-    shards.end_pass()
-    assert list(shards._weights) == ["weight", "bias"]
-    assert shards._weights["weight"].ctypes.data == model.weight_orig.data_ptr()
+    shards.check()
+    weights = Link.of(shards.sharded).weights
+    assert list(weights.indexes) == ["weight", "bias"]
+    weights.write(0, as_array(torch.arange(9.0)).view("uint8"))
+    assert model.weight_orig.view(-1).tolist() == [0, 1, 2, 3, 4, 5]

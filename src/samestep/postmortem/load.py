@@ -16,7 +16,7 @@ from samestep.core.reduce.spec import spell
 from samestep.protocol.history import History
 from samestep.protocol.retention import File
 from samestep.state import piece_file
-from samestep.state.state import arrays_under, decode, unversioned
+from samestep.state.state import arrays_under, decode, sharded_axes, unversioned
 from samestep.storage.archive import Archive
 from samestep.storage.checkpoint_reader import new_bytes
 from samestep.storage.checkpoints import Checkpoints
@@ -93,7 +93,7 @@ def load_sharded(
     store, file = _find(run, step)
     if not (reader := store.open(*file)).listing.pieces:
         raise DataError(f"the checkpoint of step {file[0]} in {run} holds no sharded state")
-    found = piece_file.joined(reader.pieces(), names)
+    found = piece_file.joined(reader.pieces(), names, sharded_axes(reader.header_only()))
     if unknown := [name for name in names or () if name not in found]:
         raise UsageError(f"the sharded state in {run} has no tensor named {unknown[0]!r}")
     return found

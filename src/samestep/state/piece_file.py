@@ -54,24 +54,29 @@ def read(buffer: NDArray[np.uint8]) -> list[Stretch]:
 
 
 def joined(
-    pieces: Iterable[NDArray[np.uint8]], names: Collection[str] | None
+    pieces: Iterable[NDArray[np.uint8]],
+    names: Collection[str] | None,
+    axes: Mapping[str, list[int]],
 ) -> dict[str, dict[str, Any]]:
-    """The state of these tensors, or of all, by tensor and key."""
+    """The state of these tensors, or of all, by tensor and key. See `State.sharded_axes`."""
     stretches = defaultdict[str, list[Stretch]](list)
     for stretch in (each for piece in pieces for each in read(piece)):
         if names is None or stretch.name in names:
             stretches[stretch.name].append(stretch)
-    return {name: _of_tensor(stretches.pop(name)) for name in list(stretches)}
+    return {name: _of_tensor(stretches.pop(name), axes.get(name)) for name in list(stretches)}
 
 
-def _of_tensor(stretches: list[Stretch]) -> dict[str, Any]:
+def _of_tensor(stretches: list[Stretch], axes: list[int] | None) -> dict[str, Any]:
     stretches.sort(key=lambda each: each.start)
     shape, state = tuple(stretches[0].shape), dict[str, Any]()
     flat = [(each.stop - each.start,) for each in stretches]
     for key in dict.fromkeys(key for each in stretches for key in each.arrays):
         arrays = [each.arrays[key] for each in stretches if key in each.arrays]
         is_elementwise = [array.shape for array in arrays] in (flat, [shape])
-        state[key] = np.concatenate(arrays, axis=None).reshape(shape) if is_elementwise else arrays
+        state[key] = arrays
+        if is_elementwise:
+            whole = np.concatenate(arrays, axis=None).reshape(shape)
+            state[key] = whole if axes is None else whole.transpose(np.argsort(axes)).copy()
     return state
 
 

@@ -100,6 +100,8 @@ class State:
         )
         self._firsts = [reference(x) for each in own for x in each.values()]
         self.links = ""  # Those that came with the restored snapshot. See `outside.links`.
+        # The order in which the pieces have a tensor's axes, if it is not the tensor's own.
+        self.sharded_axes: dict[str, list[int]] = {}
 
     def first_values(self) -> list[Any]:
         """The arrays, containers and objects that it had at `join`, unless they have been freed.
@@ -174,7 +176,7 @@ class State:
     ) -> NDArray[np.uint8]:
         """Writes the state as a safetensors file, into the buffer from one call of `allocate`."""
         tree, flat = self._flatten()
-        record = self._record(flat)
+        record = self._record(flat) | {"sharded_axes": self.sharded_axes}
         self._check_surroundings(flat)
         if is_older := self._kind is not FirstFile.CURRENT:
             record = older.first_record(self._kind, record, flat, self._flatten()[1])
@@ -213,6 +215,7 @@ class State:
                     f"state {name!r} is {ours} in this program, but was {saved} when the job "
                     "began; give every rank and every restart the same state, or start a new run"
                 )
+        self.sharded_axes = record.get("sharded_axes", {})
         self._lookups = None  # The snapshot's entries keep their order.
         behind: set[int] | None = None
         if is_older:
@@ -399,6 +402,11 @@ def unversioned(buffer: Any) -> list[str]:
     found = _read(buffer)
     keys = found.tree[1] if found.is_older and not found.versions else ()
     return [str(key) for key, node in keys if '["OrderedDict", [[' in json.dumps(node)]
+
+
+def sharded_axes(buffer: Any) -> dict[str, list[int]]:
+    """See `State.sharded_axes`. It looks only at the header."""
+    return dict(_read(buffer).record.get("sharded_axes", {}))
 
 
 def has_changed_modes(buffer: Any) -> bool:

@@ -15,6 +15,7 @@ from torch import Tensor, nn
 
 from samestep.core.errors import UsageError
 from samestep.device import cuda
+from samestep.state.state import State
 from samestep.state.weak import Reference, weak
 from samestep.torch import sums
 from samestep.torch.buckets import Sender, plan_buckets
@@ -24,6 +25,7 @@ from samestep.torch.graphs import GraphCheck, Graphless
 from samestep.torch.inventory import Inventory
 from samestep.torch.means import Means
 from samestep.torch.outcome import PendingUpdate
+from samestep.torch.rebinding import homes_kept
 from samestep.torch.sharded.optimizer import ShardedOptimizer
 from samestep.torch.unshared import UnsharedLeaves
 from samestep.worker.step import Part, Step
@@ -50,11 +52,9 @@ class Body:
 
     _calls_by_part = True  # The program's own function sees only a part, so audits may be default.
 
-    def __init__(
-        self, model: nn.Module, loss: LossFunction, state: dict[Any, Any], steps: range
-    ) -> None:
+    def __init__(self, model: nn.Module, loss: LossFunction, state: State, steps: range) -> None:
         """`steps` are those that this worker is to run."""
-        self.model, self.loss, self.state = model, loss, state
+        self.model, self.loss, self.state, self.memory = model, loss, state.values, state.memory
         self.graphs = GraphCheck(steps)
         self.unshared = UnsharedLeaves()
         self.shards: ShardedOptimizer | None = None
@@ -107,10 +107,11 @@ class _Pass:
 
     def contribute(self) -> None:
         self._clear_gradients()
-        for part in self._step.parts:
-            with self._buffers.restored_afterwards(self._initialized if part.slot else None):
-                self._run_slot(part)
-            self._clear_gradients()
+        with homes_kept(self._inventory.names, self._body.memory):
+            for part in self._step.parts:
+                with self._buffers.restored_afterwards(self._initialized if part.slot else None):
+                    self._run_slot(part)
+                self._clear_gradients()
 
     def initialized_buffers(self) -> Changes | None:
         """Slot 0's buffers, if its forward pass has shaped a buffer that was only a placeholder."""

@@ -4,17 +4,19 @@ The lists depend on the model and the state alone. So every rank makes the same 
 new or holds no slot.
 """
 
-from collections.abc import Callable, Iterable, Iterator
-from typing import Any
+from collections.abc import Iterable, Iterator
+from typing import Any, TypeVar
 
 import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer, SparseAdam
 
 from samestep.core.errors import UsageError
+from samestep.state.contents import Content, parts
 from samestep.state.tensors import parameters_of
 
 Names = dict[Tensor, str]
+Kind = TypeVar("Kind")
 
 _MAX_ITEMS = 1000  # A longer container holds data, and searching it would slow every step.
 
@@ -85,15 +87,40 @@ class Inventory:
             tensor.grad = None
 
 
-def follow(optimizer: Optimizer, state: dict[Any, Any]) -> Callable[[], Optimizer]:
-    """Returns a function for the optimizer that then has this one's place in `state`."""
+class Successors:
+    """The model and the optimizer that by now have the places in `state` of the given ones."""
 
-    def places() -> dict[str, Optimizer]:
-        found = _torch_objects(state.items(), "", set())
-        return {name: each for each, name in found if isinstance(each, Optimizer)}
+    def __init__(self, model: nn.Module, optimizer: Optimizer, state: dict[Any, Any]) -> None:
+        self._model, self._optimizer, self._state = model, optimizer, state
+        found = list(parts(state))
+        self._of_model, self._of_optimizer = _places(model, found), _places(optimizer, found)
 
-    place = next((name for name, each in places().items() if each is optimizer), None)
-    return lambda: optimizer if place is None else places().get(place, optimizer)
+    def optimizer(self) -> Optimizer:
+        found = self._now(self._of_optimizer, Optimizer)
+        if len(found) > 1:
+            raise UsageError(
+                f"the state's keys {sorted(found.values())} held the optimizer of `train`, and now "
+                "hold different ones. Replace it under all its keys, or use `backward`"
+            )
+        return next(iter(found), self._optimizer)
+
+    def model(self, optimizer: Optimizer) -> nn.Module:
+        """The one that the optimizer trains. Another may be a copy, such as the best so far."""
+        found = dict.fromkeys([self._model, *self._now(self._of_model, nn.Module)])
+        if len(found) == 1:
+            return self._model
+        trained = set(parameters_of(optimizer))
+        return max(found, key=lambda each: len(trained.intersection(each.parameters())))
+
+    def _now(self, places: set[str], kind: type[Kind]) -> dict[Kind, str]:
+        held = ((part.get(), part.name) for part in parts(self._state) if part.name in places)
+        return {each: name for each, name in held if isinstance(each, kind)}
+
+
+def _places(value: object, found: list[Content]) -> set[str]:
+    """An attribute, such as a scheduler's, counts only if it has no place of its own."""
+    own = [part for part in found if part.get() is value]
+    return {part.name for part in own if not part.wrapped} or {part.name for part in own}
 
 
 def _torch_objects(

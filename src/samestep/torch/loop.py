@@ -11,10 +11,11 @@ from torch.optim import Optimizer
 from samestep.core.errors import UsageError
 from samestep.torch.body import Body, LossFunction
 from samestep.torch.checks import LostGradientCheck, NanCheck
-from samestep.torch.inventory import Inventory, follow
+from samestep.torch.inventory import Inventory, Successors
 from samestep.torch.outcome import PendingUpdate
 from samestep.torch.placeholders import AppliedGradients
 from samestep.torch.sharded.optimizer import ShardedOptimizer
+from samestep.torch.sharded.parameters import Parameters
 from samestep.torch.shared.sharing import Sharing
 from samestep.torch.shared.update import Update
 from samestep.torch.sums import GRAD_NORM
@@ -72,17 +73,21 @@ def train(
     limit()
     if any(scaler.is_enabled() for scaler in Inventory(model, body.state).scalers):
         raise UsageError("a GradScaler must make the update itself, so use `backward`, not `train`")
-    current = follow(optimizer, body.state)
-    sharing, applied = Sharing(session()), AppliedGradients(current)
+    current = Successors(model, optimizer, body.state)
+    sharing, applied = Sharing(session()), AppliedGradients(current.optimizer)
     last: Optimizer | None = None
 
     def update(step: Step, outcome: PendingUpdate) -> AbstractContextManager[None]:
         nonlocal last
-        now = current()
-        norm = Update(sharing, outcome, now, limit()).run(step.number, is_first=now is not last)
-        step.metrics[GRAD_NORM] = norm
+        now = current.optimizer()
+        clipped = outcome.inventory.model_parameters
+        if (successor := current.model(now)) is not model:
+            clipped = [*successor.parameters()]
+        step.metrics[GRAD_NORM] = Update(sharing, outcome, now, clipped, limit()).run(
+            step.number, is_first=now is not last
+        )
         last = now
-        return applied.hidden(outcome.trained, outcome.inventory.model_parameters)
+        return applied.hidden(outcome.trained, clipped)
 
     @contextmanager
     def sharded_update(step: Step, outcome: PendingUpdate) -> Iterator[None]:
@@ -90,19 +95,20 @@ def train(
         step.metrics[GRAD_NORM] = body.shards.begin_pass(outcome)
         with applied.hidden(outcome.trained, outcome.inventory.model_parameters):
             yield
-        if current() is not optimizer:
+        if current.optimizer() is not optimizer:
             raise UsageError(
                 "the loop replaced the optimizer, but with shard=True its state lies with the "
                 "holders. Change the settings in its param_groups instead"
             )
-        body.shards.end_pass()
+        body.shards.check()
 
     def sharded_steps() -> _Steps:
+        first = Parameters(model, optimizer)
         job._loop.arrive()  # A restore needs the optimizer's own `state`.
         state = session().state
         assert state is not None
         body.shards = ShardedOptimizer(
-            model, optimizer, state, limit, copies, round_sums=round_sums
+            model, optimizer, first, state, limit, copies, round_sums=round_sums
         )
         job.shard(body.shards.sharded)
         yield from _steps(loop, sharded_update)
@@ -144,7 +150,7 @@ def _body(job: Job, model: nn.Module, loss: LossFunction) -> Body:
         raise UsageError(f"model must be a torch.nn.Module, not a {type(model).__name__}")
     state = session().state
     assert state is not None
-    return Body(model, loss, state.values, range(job._first_step, job._limit))
+    return Body(model, loss, state, range(job._first_step, job._limit))
 
 
 def _limit(clip: Any) -> float | None:

@@ -78,7 +78,7 @@ class Budget:
     """For each of `machines` that have so many `workers`. Sizes are in bytes."""
 
     memory: int
-    weights: int
+    weights: int  # Of one worker.
     state: int  # Of all the pieces.
     gradient: Sizes
     copies: int
@@ -133,7 +133,8 @@ class Budget:
     def _unfixed(self) -> int:
         """What the weights, a checkpoint's share of them, and the pieces leave."""
         pieces = int(self.state * self.load.held) if self.load else self.share(self.state)
-        return int(self.memory * _USABLE) - self.weights - self.weights // self.machines - pieces
+        weights = self.weights * self.workers + self.weights // self.machines
+        return int(self.memory * _USABLE) - weights - pieces
 
     @property
     def _free(self) -> int:

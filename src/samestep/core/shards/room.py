@@ -38,16 +38,17 @@ def shortfall(footprint: Footprint, copies: int, crew: Crew, memory: int) -> str
     width = 1 if crew.balance else max(subtrees) * crew.workers
     share, ending = held(footprint.state), gradient.leaf + held(gradient.leaf)
     adding = budget.sending(width) + budget.owning(width)
-    if (needed := weights + share + max(adding, ending)) <= memory:
+    private = weights * crew.workers
+    if (needed := private + share + max(adding, ending)) <= memory:
         return ""
-    remedies = ["more machines", "fewer `copies`"] * (weights + gradient.leaf < memory)
+    remedies = ["more machines", "fewer `copies`"] * (private + gradient.leaf < memory)
     if adding > ending:
         remedies += ["`balance`"] * (budget.sending(width) > budget.sending(1))
         remedies += ["`round_sums`"] * (gradient.node > gradient.leaf)
-        remedies += ["fewer workers"] * (crew.workers > 1)
+    remedies += ["fewer workers"] * (crew.workers > 1)
     return (
         f"{_shown(memory)} of memory, and the job needs at least {_shown(needed)}: "
-        f"{_shown(weights)} for the weights, {_shown(share)} for "
+        f"{_shown(private)} for the weights, {_shown(share)} for "
         f"{min(copies, crew.machines)}/{crew.machines} of the sharded state, and first "
         f"{_shown(adding)} for partial sums, then {_shown(ending)} for the sums and the new "
         f"weights. Use {', '.join([*remedies, 'or '] if remedies else [])}machines with more memory"

@@ -10,8 +10,10 @@ from traceback import walk_stack
 from typing import Any
 
 from torch import Tensor
+from torch.optim import Optimizer
 
 from samestep.core.errors import UsageError
+from samestep.state.tensors import parameters_of
 
 _OF_ONE = "__getitem__", "__setitem__", "__delitem__", "__contains__", "get", "pop", "setdefault"
 _OF_ALL = "__iter__", "__len__", "keys", "values", "items", "clear", "copy", "popitem", "update"
@@ -23,7 +25,33 @@ class AbsentState(defaultdict[Tensor, Any]):
     sharded: Container[Tensor] = ()
 
 
-def refusal() -> UsageError:
+class _AbsentEntry(AbsentState):
+    """A parameter's entry, of which every use is refused."""
+
+
+class Guard:
+    """Takes the place of `optimizer.state`.
+
+    The program may still hold the first dict, whose class cannot be changed. So that one gets
+    entries which refuse to be read, and whose loss shows a reset.
+    """
+
+    def __init__(self, optimizer: Optimizer, sharded: Container[Tensor]) -> None:
+        self._optimizer, self._first = optimizer, optimizer.state
+        self._state = optimizer.state = AbsentState(dict, optimizer.state)
+        self._state.sharded = sharded
+        self._entry = _AbsentEntry()
+        self._first.clear()
+        self._first.update(dict.fromkeys(parameters_of(optimizer), self._entry))
+        self._count = len(self._first)
+
+    def check(self) -> None:
+        is_whole = [each is self._entry for each in self._first.values()] == [True] * self._count
+        if self._optimizer.state is not self._state or not is_whole:
+            raise _refusal()
+
+
+def _refusal() -> UsageError:
     return UsageError(
         "the program uses optimizer.state, itself or by state_dict or load_state_dict, but with "
         "shard=True no worker has that. The job's checkpoints save it"
@@ -33,8 +61,8 @@ def refusal() -> UsageError:
 def _guarded(name: str) -> Callable[..., Any]:
     def method(self: AbsentState, *arguments: Any, **keywords: Any) -> Any:
         is_absent = arguments[0] in self.sharded if name in _OF_ONE else self.sharded
-        if is_absent and not _is_being_saved():
-            raise refusal()
+        if (is_absent or type(self) is _AbsentEntry) and not _is_being_saved():
+            raise _refusal()
         return getattr(defaultdict, name)(self, *arguments, **keywords)
 
     return method

@@ -17,7 +17,7 @@ from torch.optim import Optimizer
 from samestep.core.errors import UsageError
 from samestep.core.shards.cut import LONGEST
 from samestep.state.state import State
-from samestep.system.linux import pad_heap, trim_heap
+from samestep.system.linux import pad_heap
 from samestep.torch.buckets import two_gradients
 from samestep.torch.outcome import PendingUpdate
 from samestep.torch.sharded import absent, parameters
@@ -36,15 +36,16 @@ class ShardedOptimizer:
         self,
         model: nn.Module,
         optimizer: Optimizer,
+        first: parameters.Parameters,
         state: State,
         clip: Callable[[], float | None],
         copies: int,
         *,
         round_sums: bool = False,
     ) -> None:
-        self._model, self._optimizer, self._clip = model, optimizer, clip
+        self._model, self._optimizer, self._clip, self._state = model, optimizer, clip, state
         self._norm, self._factor = 0.0, 1.0  # Of the last run.
-        self.names = names = parameters.sharded_parameters(model, optimizer)
+        self.names = names = first.names
         for name, each in model.named_parameters():
             if not each.is_cpu:
                 raise UsageError(f"shard=True is for the CPU, and {name!r} is on {each.device}")
@@ -56,23 +57,16 @@ class ShardedOptimizer:
         if not names:
             raise UsageError("with shard=True, the optimizer must have parameters of the model")
         update = PieceUpdate(optimizer, names)
-        for parameter, name in names.items():
-            parameters.move_to_pages(parameter, name, state)
-            trim_heap()
-        self._weights = {name: parameters.weights_of(x, name) for x, name in names.items()}
-        self._forms = list(map(_form, names))
-        whole = list(self._weights) if update.is_whole else []
-        frozen = [name for each, name in names.items() if not each.requires_grad]
+        self._forms, self._axes = list(map(_form, names)), first.axes()
         self.sharded = Sharded(
-            self._weights,
+            first,
             update.first,
-            whole=whole,
-            frozen=frozen,
+            whole=list(first) if update.is_whole else [],
+            frozen=first.frozen,
             copies=copies,
             round_sums=round_sums,
         )
-        self._state = optimizer.state = absent.AbsentState(dict, optimizer.state)
-        self._state.sharded = names
+        self._guard = absent.Guard(optimizer, names)
 
     @contextmanager
     def sending(self, part: Part, weight: float, used: set[Tensor]) -> Iterator[None]:
@@ -106,7 +100,7 @@ class ShardedOptimizer:
 
     def end_body(self, step: Step, outcome: PendingUpdate) -> None:
         """Finds the norm, and leaves the update for the holders."""
-        self._bind()
+        self.check()
         means, in_model = outcome.means, outcome.inventory.model_parameters
         others = [each for each in in_model if each in outcome.used and each not in self.names]
         norms = map(norm_of, means.in_turn(others))
@@ -126,16 +120,13 @@ class ShardedOptimizer:
             elif each in outcome.used:
                 torch.autograd.graph.increment_version(each)
         self._optimizer.step()
+        self._state.sharded_axes = self._axes
         return self._norm
 
-    def end_pass(self) -> None:
-        self._bind()
-
-    def _bind(self) -> None:
-        """Follows each parameter to where the program has left it. It keeps its first name."""
+    def check(self) -> None:
+        """Call after the program's code has run. Refuses what the holders cannot follow."""
         names = parameters.sharded_parameters(self._model, self._optimizer)
-        if self._optimizer.state is not self._state:
-            raise absent.refusal()
+        self._guard.check()
         changed = [x for x, old in zip(self.names, self._forms, strict=True) if _form(x) != old]
         changed += [x for x in self.names | names if (x in names) != (x in self.names)]
         if changed:
@@ -144,7 +135,6 @@ class ShardedOptimizer:
                 "with shard=True the optimizer's parameters are fixed. To train one only in some "
                 "steps, give it to the optimizer at the start, and set its requires_grad"
             )
-        self._weights |= {name: parameters.weights_of(x, name) for x, name in self.names.items()}
 
     def _contribute(self, part: Part, parameter: Tensor, gradient: Tensor, weight: float) -> None:
         flat = parameters.in_memory_order(gradient, parameter)

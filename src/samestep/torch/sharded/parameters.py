@@ -4,6 +4,7 @@ Frozen ones count too, since the cut must not depend on anything that training c
 get their state only when they are thawed.
 """
 
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 import torch
@@ -12,15 +13,36 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 
 from samestep.core.errors import UsageError
-from samestep.core.shards.cut import SHORTEST
-from samestep.state.state import State
-from samestep.state.tensors import parameters_of, tensor_view, view_of
+from samestep.state.tensors import parameters_of, view_of
 from samestep.torch.buckets import gradient_dtype
 from samestep.torch.inventory import Names
-from samestep.torch.shared import aliases
-from samestep.worker.sharded.pages import paged_copy
 
 _DTYPES = torch.float32, torch.bfloat16, torch.float64
+
+
+class Parameters(Mapping[str, NDArray[Any]]):
+    """Each one's memory, wherever the program has put it by now.
+
+    Make it of the job's first state, since training may rename or thaw them.
+    """
+
+    def __init__(self, model: nn.Module, optimizer: Optimizer) -> None:
+        self.names = sharded_parameters(model, optimizer)
+        self.frozen = [name for each, name in self.names.items() if not each.requires_grad]
+        self._by_name = {name: each for each, name in self.names.items()}
+
+    def __getitem__(self, name: str) -> NDArray[Any]:
+        return _weights_of(self._by_name[name], name)
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._by_name)
+
+    def __len__(self) -> int:
+        return len(self._by_name)
+
+    def axes(self) -> dict[str, list[int]]:
+        """For those that are not in C order, their axes from the slowest to the fastest."""
+        return {name: _slowest_first(x) for x, name in self.names.items() if not x.is_contiguous()}
 
 
 def sharded_parameters(model: nn.Module, optimizer: Optimizer) -> Names:
@@ -30,7 +52,7 @@ def sharded_parameters(model: nn.Module, optimizer: Optimizer) -> Names:
     return {each: name for name, each in model.named_parameters() if each in own and each.numel()}
 
 
-def weights_of(parameter: Tensor, name: str) -> NDArray[Any]:
+def _weights_of(parameter: Tensor, name: str) -> NDArray[Any]:
     """Its memory in C order. So a transposed parameter has its axes in another order."""
     if fault := _fault(parameter):
         raise UsageError(f"shard=True cannot train the parameter {name!r}, since it {fault}")
@@ -40,15 +62,6 @@ def weights_of(parameter: Tensor, name: str) -> NDArray[Any]:
 def in_memory_order(tensor: Tensor, parameter: Tensor) -> Tensor:
     """The tensor's elements, in the order that the parameter's have. A view, if it can be."""
     return tensor.permute(_slowest_first(parameter)).reshape(-1)
-
-
-def move_to_pages(parameter: Tensor, name: str, state: State) -> None:
-    """Lets a machine's workers share a large parameter, unless anything else views its memory."""
-    is_apart = not _fault(parameter) and not parameter.storage_offset()
-    if parameter.numel() >= SHORTEST and is_apart and aliases.is_alone(parameter):
-        old, flat = parameter.data, tensor_view(paged_copy(weights_of(parameter, name)))
-        parameter.data = flat.as_strided(parameter.shape, parameter.stride())
-        state.memory.moved(old.data_ptr(), parameter)
 
 
 def _slowest_first(parameter: Tensor) -> list[int]:

@@ -36,11 +36,16 @@ class Update:
     """The update of one step."""
 
     def __init__(
-        self, sharing: Sharing, outcome: PendingUpdate, optimizer: Optimizer, clip: float | None
+        self,
+        sharing: Sharing,
+        outcome: PendingUpdate,
+        optimizer: Optimizer,
+        parameters: list[Tensor],
+        clip: float | None,
     ) -> None:
+        """`parameters` are the model's, which are clipped."""
         self._sharing, self._outcome, self._optimizer = sharing, outcome, optimizer
-        self._clip = clip
-        self._parameters = outcome.inventory.model_parameters
+        self._clip, self._parameters = clip, parameters
         self._trained = [each for each in self._parameters if each in outcome.used]
         self._norm = torch.zeros((), device="cpu")
         self._factors: dict[Tensor, Tensor] = {}  # What clipping multiplies by, unless that is 1.

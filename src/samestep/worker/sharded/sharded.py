@@ -1,6 +1,6 @@
 """State that no machine has all of, as the program sees it."""
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Mapping
 from typing import Any
 
 from numpy.typing import NDArray
@@ -32,7 +32,7 @@ class Sharded:
 
     def __init__(
         self,
-        weights: dict[str, NDArray[Any]],
+        weights: Mapping[str, NDArray[Any]],
         first: First,
         *,
         whole: Collection[str] = (),

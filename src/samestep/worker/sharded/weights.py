@@ -1,7 +1,7 @@
 """The program's weights, as the pieces see them. Each is looked up by name whenever it is used."""
 
 from bisect import bisect_right
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Mapping
 from itertools import accumulate, pairwise
 from typing import Any
 
@@ -18,7 +18,6 @@ from samestep.device.arrays import on_device
 from samestep.state.bulk import scan_all
 from samestep.state.tree import Flattener
 from samestep.transport.memory import Bytes
-from samestep.worker.sharded import pages
 
 _FLOATS = ("float64", "float32", "float16", "bfloat16")
 
@@ -26,14 +25,14 @@ _FLOATS = ("float64", "float32", "float16", "bfloat16")
 class Weights:
     def __init__(
         self,
-        arrays: dict[str, NDArray[Any]],
+        arrays: Mapping[str, NDArray[Any]],
         whole: Collection[str],
         copies: int,
         *,
         frozen: Collection[str] = (),
         rounds: bool = False,
     ) -> None:
-        if not isinstance(arrays, dict) or not all(isinstance(name, str) for name in arrays):
+        if not isinstance(arrays, Mapping) or not all(isinstance(name, str) for name in arrays):
             raise UsageError("Sharded takes the weights as a dict of NumPy arrays, by their names")
         for title, names in ("whole", whole), ("frozen", frozen):
             if isinstance(names, str) or not all(name in arrays for name in names):
@@ -42,8 +41,6 @@ class Weights:
                 )
         self._arrays = arrays
         self.tensors = [_describe(name, array, name in whole) for name, array in arrays.items()]
-        for tensor in self.tensors:
-            pages.adopt(arrays, tensor.name)
         self.indexes = {name: index for index, name in enumerate(arrays)}
         self.frozen = {self.indexes[name] for name in frozen}  # They begin with no state.
         self.pieces = cut(self.tensors)
@@ -77,10 +74,10 @@ class Weights:
             out[each.in_piece] = self._flat(each.tensor)[each.start : each.stop]
 
     def write(self, piece: int, data: Bytes) -> None:
-        size = self.dtypes[piece].itemsize
+        values = data.view(self.dtypes[piece])
         for each in self.pieces[piece]:
-            span = range(each.in_piece.start * size, each.in_piece.stop * size)
-            pages.fill(self._flat(each.tensor).view(np.uint8), each.start * size, data, span)
+            target = self._flat(each.tensor)[each.start : each.stop]
+            arithmetic.copy(target.view(np.uint8), values[each.in_piece].view(np.uint8))
 
     def digests(self) -> dict[str, int]:
         """The commit replaces the weights, so a later check would miss that ranks had differed."""
