@@ -363,3 +363,15 @@ def test_a_lock_that_one_fork_finds_held_costs_only_that_worker(shell):
     done = shell.run("run", "--dir", "run", "--coordinators", 1, "train.py")
     assert f"total {float(sum(range(40)))}" in done.out
     assert "would wait for ever" in done.err
+
+
+def test_jagged_tensors_come_back_and_fit_together():
+    torch = pytest.importorskip("torch")
+    rows = [torch.ones(1, 2), torch.arange(6.0).view(3, 2)]
+
+    def prepare(_):
+        return [first := torch.nested.nested_tensor(rows, layout=torch.jagged), first * 2]
+
+    with preparing(prepare) as value:
+        first, second = value(0)
+    assert [x.tolist() for x in (first + second).unbind()] == [(3 * x).tolist() for x in rows]

@@ -106,23 +106,23 @@ def child_keeps_its_weights():
             time.sleep(0.01)
         os._exit(int(weights["w"].max() != 2))
 """
-MAPPED = """
-def files():
-    start = weights["w"].ctypes.data
-    rows = (line.split() for line in open("/proc/self/maps"))
-    return [x[4] for x in rows if 0 <= int(x[0].split("-")[0], 16) - start < 1_000_000]
-"""
 
 
-def test_a_machine_holds_the_weights_once_and_no_write_or_fork_sees_that(shell):
+def test_no_weight_moves_and_no_write_or_fork_sees_another_workers(shell):
     loop = """if step.number == 0: child_keeps_its_weights()
-        if step.number == 1: print("FILES", *files()); weights["w"] += 1
+        if step.number == 1: weights["w"] += 1
         if step.number == 3: weights["w"] -= 1
         if step.number == 5: open("ended", "w").close(); assert os.wait()[1] == 0"""
-    done = run(shell, "--workers", 2, machines=1, before=FORK + MAPPED, loop=loop)
+    before = FORK + "address = weights['w'].ctypes.data"
+    part = "assert weights['w'].ctypes.data == address"
+    done = run(shell, "--workers", 2, machines=1, before=before, loop=loop, part=part)
     assert done.out.count(RIGHT) == 2
-    first, second = (x.split("FILES")[1].split() for x in done.out.splitlines() if "FILES" in x)
-    assert first == second and len(first) > 10 and "0" not in first
+
+
+def test_each_workers_weights_count_against_a_machines_memory(shell):
+    small = "samestep.worker.sharded.fit.memory_limit = lambda: 5 << 20"
+    said = run(shell, "--workers", 2, before=small, machines=1, code=Exit.USAGE).err
+    assert "2.3 MiB for the weights" in " ".join(said.split())
 
 
 def test_a_job_that_cannot_fit_says_what_it_needs(shell):

@@ -34,6 +34,15 @@ def helper(step, parts):
     threading.Timer(0.05, lambda: (give(parts[1:], 0), give(parts, 1))).start()
     return step.result("key 0")[-1] + step.result("key 1")[-1]
 
+def busy(step, parts):
+    def work():
+        end = time.monotonic() + 6 * (step.number == 1)
+        while time.monotonic() < end:
+            np.ones(100_000).sum()
+        give(parts, 0)
+    threading.Thread(target=work).start()
+    return step.result("key 0")[-1]
+
 def forgetful(step, parts):
     def reduce(key):
         give([part for part in parts if part.slot != 5], key)
@@ -69,6 +78,11 @@ def test_the_slot_that_left_a_key_out_is_named(shell, length):
     (shell.folder / "train.py").write_text(PROGRAM)
     job = run(shell, "--deadline", 1, workers=1, arguments=("forgetful", length), code=3)
     assert "not from every slot of rank 0 (it lacks slot 5)" in job.err
+
+
+def test_a_thread_that_keeps_at_work_may_take_over_three_deadlines(shell):
+    (shell.folder / "train.py").write_text(PROGRAM)
+    assert f"TOTAL {4.0 * 36}" in run(shell, "--deadline", 1, workers=1, arguments=("busy", 1)).out
 
 
 SERVER = """

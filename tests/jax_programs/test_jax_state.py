@@ -3,6 +3,7 @@
 import gc
 import json
 import weakref
+from collections import OrderedDict, defaultdict
 from typing import NamedTuple
 
 import numpy as np
@@ -225,6 +226,7 @@ def test_a_rank_with_only_the_outline_builds_the_returned_tree():
     values = nnx_state() | {"train": train_state(), "box": Box(1)}
     gradients = nnx.grad(lambda model: model(jnp.ones(2)).sum())(values["model"])
     tree = [gradients, values["train"].params, (Box(jnp.ones(2)), None, {3: jnp.ones(1)})]
+    tree += [OrderedDict(b=jnp.ones(1), a=jnp.zeros(1)), defaultdict(dict, a=jnp.ones(1))]
     leaves = {}
     outline = outlines.taken_apart(tree, "g", State(values).forms, leaves)
     assert outlines.keys_in(outline) == list(leaves)
@@ -251,3 +253,21 @@ def test_an_array_of_64_bits_is_never_narrowed(value):
     saved = np.array([value])
     read = array_from(saved, False)
     assert (read.dtype, read.tolist()) == (saved.dtype, [value])
+
+
+def test_a_gradient_may_have_the_class_of_an_nnx_module():
+    def made():
+        return nnx.Sequential(nnx.Linear(2, 1, rngs=nnx.Rngs(0)), nnx.gelu)
+
+    tree, leaves = jax.grad(lambda model: model(jnp.ones(2)).sum())(model := made()), {}
+    outline = outlines.taken_apart(tree, "g", State({"model": model}).forms, leaves)
+    built = outlines.put_together(outline, State({"model": made()}).forms, leaves.get)
+    assert type(built) is nnx.Sequential
+    assert described(built) == described(tree)
+
+
+def test_saving_nnxs_rngs_draws_no_key():
+    ours, other, plain = nnx.Rngs(3), nnx.Rngs(3), nnx.Rngs(3)
+    assert ours() == plain()
+    State({"rngs": other}).restore(snapshot(State({"rngs": ours})))
+    assert ours() == other() == plain()

@@ -44,6 +44,9 @@ class Program:
     def loss(self, x):
         return (self.model(x) - x.sum(1, keepdim=True)).square().mean()
 
+    def evaluate(self, function):
+        return function(None)
+
     def update(self):
         if self.clip:
             nn.utils.clip_grad_norm_(self.model.parameters(), self.clip)
@@ -264,6 +267,29 @@ class HoldsTheOptimizersState(Program):
         return optimizer
 
 
+class LooksUpTheOptimizersState(Program):
+    def make_optimizer(self):
+        optimizer = super().make_optimizer()
+        assert not any(optimizer.state[each] for each in self.model.parameters())
+        return optimizer
+
+
+class PrunesAfterAnEvaluation(PrunesTwice):
+    def after_update(self, number):
+        self.evaluate(lambda _: {"loss": self.loss(self.x).item()})
+        super().after_update(number)
+
+
+class AveragesNormedWeights(Program):
+    def build(self):
+        nn.utils.weight_norm(self.model[0])
+        nn.utils.spectral_norm(self.model[4])
+        self.model.register_buffer("mean", torch.zeros(520, 5))
+
+    def after_update(self, number):
+        self.model.mean.lerp_((self.model[0].weight + self.model[4].weight.t()).detach(), 0.1)
+
+
 class TransposesAWeight(Program):
     def build(self):
         self.model[2].weight.data = self.model[2].weight.data.t()
@@ -309,6 +335,7 @@ def with_samestep(program, loop):
         return program.loss(program.x[part.ids])
 
     with samestep.join(DATA, state=program.state, **SETTINGS) as job:
+        program.evaluate = lambda function: job.evaluate(DATA, function, name="all")
         if loop in ("train", "shard"):
             arguments = job, program.model, program.optimizer, loss, program.clip
             for step, _ in samestep.torch.train(*arguments, shard=loop == "shard"):

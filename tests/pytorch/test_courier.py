@@ -11,6 +11,7 @@ torch = pytest.importorskip("torch")
 from samestep.state.state import State  # noqa: E402
 from samestep.torch.sharded.courier import Courier  # noqa: E402
 from samestep.torch.sharded.optimizer import ShardedOptimizer  # noqa: E402
+from samestep.torch.sharded.parameters import Parameters  # noqa: E402
 
 SHAPE = 600, 600
 
@@ -30,9 +31,8 @@ def contributed(gradient_of, hook=lambda _: None):
 
     model, calls, own = torch.nn.Linear(*SHAPE, bias=False), [], threading.current_thread()
     optimizer = torch.optim.SGD(model.parameters())
-    shards = ShardedOptimizer(
-        model, optimizer, State({"m": model, "o": optimizer}), lambda: None, 3
-    )
+    first, state = Parameters(model, optimizer), State({"m": model, "o": optimizer})
+    shards = ShardedOptimizer(model, optimizer, first, state, lambda: None, 3)
     shards.sharded = SimpleNamespace(contribute=contribute, finish=finish)
     model.weight.register_post_accumulate_grad_hook(hook)
     with shards.sending(None, 3.0, set()):

@@ -174,3 +174,12 @@ def test_a_parameter_that_pruning_renames_is_still_followed():
     assert list(weights.indexes) == ["weight", "bias"]
     weights.write(0, as_array(torch.arange(9.0)).view("uint8"))
     assert model.weight_orig.view(-1).tolist() == [0, 1, 2, 3, 4, 5]
+
+
+def test_a_worker_that_is_restored_after_a_thaw_plans_its_memory_as_the_first_did():
+    model = nn.Linear(2, 3)
+    model.weight.requires_grad_(False)
+    first = Parameters(model, optimizer := optim.Adam(model.parameters()))
+    model.weight.requires_grad_(True)
+    shards = ShardedOptimizer(model, optimizer, first, State({}), lambda: None, 3)
+    assert Link.of(shards.sharded).weights.frozen == {0}

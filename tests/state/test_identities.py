@@ -494,3 +494,23 @@ def test_an_object_that_a_wrapper_makes_when_it_loads_stands_for_the_first():
     donor, joiner = (State({"stages": Stages(rebuilds=True)}) for _ in range(2))
     joiner.restore(snapshot(donor))
     assert snapshot(joiner) == snapshot(donor)
+
+
+@pytest.mark.parametrize("whose", ["a new one", "one in the state", "one that has left"])
+def test_generators_go_on_sharing_a_bit_generator(whose):
+    def program():
+        first = np.random.Generator(np.random.MT19937(1))
+        values = {"a": first, "b": np.random.default_rng(2)}
+
+        def update(step):
+            if step == 1:
+                bits = np.random.MT19937(7) if whose == "a new one" else first.bit_generator
+                values["b"] = np.random.RandomState(bits)
+                if whose != "one in the state":
+                    values["a"] = np.random.Generator(bits)
+            is_first = values["a"].bit_generator is first.bit_generator
+            return values["a"].random(), values["b"].random(), is_first
+
+        return values, update
+
+    check_every_restore(program)

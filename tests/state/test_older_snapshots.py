@@ -185,3 +185,17 @@ def test_the_doubt_ends_once_a_replay_has_tested_it_or_a_list_is_replaced(how):
 def test_an_older_checkpoint_loads():
     loaded = decode(written("arrays", 2))
     assert (loaded["w"].tolist(), loaded["log"]) == ([2.5] * 3, [float("inf"), 1.0])
+
+
+def test_a_first_model_that_0_4_may_have_replaced_is_loaded_into_only_if_stated(monkeypatch):
+    """0.4.0 saved the file after `state["m"] = deepcopy(first)`, with weights of 1 in the copy."""
+    torch, saved = pytest.importorskip("torch"), written("replaced", 1)
+    (state := State({"m": torch.nn.Linear(2, 2)})).restore(saved)
+    assert (state.values["m"].weight == 1).all()
+    first = torch.nn.Linear(2, 2)
+    with pytest.raises(UsageError, match=r"variable 'first' still has .* SAMESTEP_SHARED='m'"):
+        State({"m": first}).restore(saved)
+    assert (first.weight != 1).all()
+    monkeypatch.setenv("SAMESTEP_SHARED", "m")
+    State({"m": first}).restore(saved)
+    assert (first.weight == 1).all()

@@ -385,12 +385,14 @@ def test_a_resume_says_that_a_file_among_hundreds_has_been_edited(shell):
     assert re.search(r"one of 150 files such as rate100 \S+ has been edited", said)
 
 
-def test_machines_whose_prepare_imports_different_copies_are_refused(shell):
-    write(shell, before="prepare = lambda part: __import__('ra' + 'tes').RATE")
+@pytest.mark.parametrize("folder", ["", "-far"])
+def test_machines_whose_prepare_imports_different_copies_are_refused(shell, folder):
+    before = f"sys.path.append(os.getcwd() + {folder!r})\n"
+    write(shell, before=before + "prepare = lambda part: __import__('ra' + 'tes').RATE")
     text = (shell.folder / "train.py").read_text()
     text = text.replace("(gradient)", "(lambda part: {'g': part.prepared}, prepare=prepare)")
     for host in 2, 3:
-        put(shell.folder / f"home{host}/rates.py", host)
+        put(shell.folder / f"home{host}{folder}/rates.py", host)
         (shell.folder / f"home{host}/train.py").write_text(text)
     for each in launch(shell, (2, 3), cwd=lambda host: f"home{host}").values():
         assert "different versions of the program's file rates.py" in each.ends_with(2).err

@@ -130,10 +130,16 @@ def test_ranks_share_nothing_if_a_value_is_left_unread(tmp_path):
     assert len(digests("lambda part, x=type('Frame', (), {'__array__': None})(): x")) == 2
 
 
-NESTED = pytest.mark.xfail(strict=True, reason="named-functions-agree-on-the-sample")
-
-
-@pytest.mark.parametrize("form", ["{}", pytest.param("nn.Sequential({})", marks=NESTED)])
+@pytest.mark.parametrize(
+    "form",
+    [
+        "{}",
+        "nn.Sequential({})",
+        "nn.Sequential(nn.Sequential(nn.PReLU(init=own)))",
+        "nn.Sequential(nn.ZeroPad2d(own))",
+        "__import__('numpy').polynomial.Polynomial([own])",
+    ],
+)
 def test_a_setting_of_a_librarys_layer_counts(form):
     pytest.importorskip("torch")
     layer = form.format("nn.LeakyReLU(own)").replace("nn.", "__import__('torch').nn.")

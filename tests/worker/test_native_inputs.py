@@ -40,7 +40,7 @@ put = lambda x: pyarrow.parquet.write_table(pyarrow.table({"x": [x]}), NAME)
 
 
 def functions(library):
-    return f"NAME = {NAME!r}{LIBRARIES[library]}"
+    return f"NAME = os.environ.get('RATE_FILE', {NAME!r}){LIBRARIES[library]}"
 
 
 def put(shell, library, value):
@@ -71,6 +71,13 @@ def test_nor_if_it_lies_far_from_the_program(shell, tmp_path_factory, monkeypatc
     monkeypatch.setitem(globals(), "NAME", str(tmp_path_factory.mktemp("models") / "weights"))
     job = edit_while_it_waits(shell, "safetensors", loop="if n == 4: wait(); die_once()")
     assert "weights has changed since" in job.ends_with(2).err
+
+
+@pytest.mark.parametrize(("library", "name"), [("pyarrow", "rate.parquet"), ("libc", "rate.csv")])
+def test_nor_if_nothing_spells_its_path(shell, tmp_path_factory, monkeypatch, library, name):
+    monkeypatch.setenv("RATE_FILE", str(tmp_path_factory.mktemp("data") / name))
+    job = edit_while_it_waits(shell, library, loop="if n == 4: wait(); die_once()")
+    assert f"{name} has changed since" in job.ends_with(2).err
 
 
 def test_nor_if_the_edit_came_between_the_first_read_and_join(shell):

@@ -44,6 +44,11 @@ def kind_of(value: Any) -> str | None:
     return _TORCH_KINDS.get(value.device.type) if torch and kind is torch.Generator else None
 
 
+def bits_of(value: Any) -> Any:
+    """The bit generator of one of NumPy's, which several may share. None for any other value."""
+    return getattr(value, "_bit_generator", None) if kind_of(value) else None
+
+
 def get_state(generator: Any) -> Any:
     match kind_of(generator):
         case "Random":

@@ -6,9 +6,12 @@ in place if it is still in the state, and otherwise leaves it alone. The record 
     first       The places that hold the very one that they held at `join`.
     moved       place -> the place at `join` of the one that lies there now.
     containers  place -> an earlier place that holds the very same one.
+    bits        place of a later generator of NumPy's -> whose bit generator it shares: a place at
+                `join`, or "+" and the first place that has it now.
 """
 
 import sys
+from collections import Counter
 from typing import Any
 
 from samestep.core.errors import UsageError
@@ -20,11 +23,12 @@ Record = dict[str, Any]
 
 
 class Identities:
-    def __init__(self, flat: Flattener, again: Flattener) -> None:
+    def __init__(self, flat: Flattener, again: Flattener, *, ignored: set[int]) -> None:
         """It takes two walks of the state, to leave out what a `state_dict` makes afresh."""
-        lasting = set(map(id, again.mutable.values()))
+        lasting = set(map(id, again.mutable.values())) - ignored
         places = _first_places(flat.mutable)
         self.first = {x: flat.mutable[x] for key, x in places.items() if key in lasting}
+        self.first_bits = _bits_in(self.first)
 
     def release(self) -> None:
         """Frees those that nothing else refers to, since they cannot come back into the state."""
@@ -39,7 +43,15 @@ class Identities:
             "first": [place for place, was in labels if place == was],
             "moved": {place: was for place, was in labels if place != was},
             "containers": later_places(flat.mutable),
+            "bits": self._shared_bits(flat, set(places.values()) - dict(labels).keys()),
         }
+
+    def _shared_bits(self, flat: Flattener, later: set[str]) -> dict[str, str]:
+        labels = {id(bits): was for was, bits in sorted(self.first_bits.items())}
+        held = _bits_in({place: each for place, each in flat.mutable.items() if place in later})
+        found = {x: labels.setdefault(id(bits), f"+{x}") for x, bits in held.items()}
+        counts = Counter([*found.values(), *self.first_bits])
+        return {place: label for place, label in found.items() if counts[label] > 1}
 
     def claims(self, record: Record) -> dict[str, Any]:
         """What a restore must fill and put at each place."""
@@ -101,6 +113,10 @@ def later_places(mutable: dict[str, Any]) -> dict[str, str]:
     places = _first_places(mutable)
     same = {x: places[id(each)] for x, each in mutable.items() if type(each) is not tuple}
     return {place: first for place, first in same.items() if place != first}
+
+
+def _bits_in(values: dict[str, Any]) -> dict[str, Any]:
+    return {x: bits for x, each in values.items() if (bits := generators.bits_of(each))}
 
 
 def _labels(record: Record) -> dict[str, str]:

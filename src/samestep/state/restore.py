@@ -12,6 +12,7 @@ from samestep.state.addresses import MemoryPlace, place_of
 from samestep.state.aliasing import Arrays, readable
 from samestep.state.attributes import give
 from samestep.state.bulk import copy_changed, scan_all
+from samestep.state.generators import bits_of
 from samestep.state.holders import Spot, spots
 from samestep.state.identities import fits, refill
 from samestep.state.jax import values as jax
@@ -44,7 +45,8 @@ class Restorer(Builder):
     `firsts` those that it began with. `first_places` maps each later place of a container or a
     generator to its first. `claims` has the one to fill at a first place, and `reserved` the ids of
     all that may be filled only so. `attributes` are those of the dict at each place, and `forms`
-    those of JAX's nodes.
+    those of JAX's nodes. `bits` is the record's key of that name, and `first_bits` has the bit
+    generators by their places at `join`.
     """
 
     def __init__(
@@ -60,9 +62,12 @@ class Restorer(Builder):
         settings: dict[str, Any],
         attributes: dict[str, dict[str, Any]],
         forms: dict[str, Any],
+        bits: dict[str, str],
+        first_bits: dict[str, Any],
     ) -> None:
         super().__init__(arrays)
         self.settings, self._forms = settings, forms
+        self._bit_labels, self._bits = bits, dict(first_bits)
         self._targets, self._sources, self._attributes = targets, sources, attributes
         self._first_places, self._claims, self._reserved = first_places, claims, reserved
         self._by_place: dict[tuple[MemoryPlace, bool], Any] = {}
@@ -90,6 +95,8 @@ class Restorer(Builder):
             return built
         if first not in self.made:
             target = self._claims.get(first)
+            if label := self._bit_labels.get(first):
+                target = type(built)(self._bits.setdefault(label, bits_of(built)))
             if target is None and is_generator and id(current) not in self._reserved:
                 self._reserved.add(id(target := current))
             self.made[first] = refill(target, built) if fits(target, built) else built

@@ -41,9 +41,14 @@ from samestep.state.restore import Restorer, restride
 from samestep.state.safetensors_file import LINKS, MODES
 from samestep.state.sets import settle_sets
 from samestep.state.tensors import is_module, is_optimizer, is_tensor
-from samestep.state.torch import modules
+from samestep.state.torch import modules, replaced
 from samestep.state.torch.modes import Modes
-from samestep.state.torch.optimizers import Lookups, lay_out_like_parameters, optimizer_kept
+from samestep.state.torch.optimizers import (
+    Lookups,
+    lay_out_like_parameters,
+    mere_lookups,
+    optimizer_kept,
+)
 from samestep.state.torch.structure import Structure
 from samestep.state.tree import (
     CONTAINERS,
@@ -77,8 +82,10 @@ class State:
         self._lookups: Lookups | None = None
         self._flatten()  # Refuses at once what could not be saved later.
         objects = settle_sets(self.values)
-        found, flat = list(parts(self.values)), self._flatten()[1]
-        self._identities, self._objects = Identities(flat, self._flatten()[1]), Objects(self.values)
+        lookups = mere_lookups(found := list(parts(self.values)))
+        flat = self._flatten()[1]
+        self._identities = Identities(flat, self._flatten()[1], ignored=lookups)
+        self._objects = Objects(self.values)
         # Training may add keys and grow arrays, so a snapshot's contents cannot show whether it
         # came from another program. How the state began can, so every snapshot carries that.
         self._declared = _outline(self.values, "")
@@ -219,6 +226,7 @@ class State:
         self._lookups = None  # The snapshot's entries keep their order.
         behind: set[int] | None = None
         if is_older:
+            replaced.require_no_doubt(record.get("layout", {}), self._layout.first())
             behind = older.left_behind(record, self._identities.first)
             places = twins.saved_places(tree, arrays)
             record["doubts"] = twins.in_doubt(record, places, self._flatten()[1])
@@ -295,6 +303,8 @@ class State:
             reserved=set(map(id, self._identities.first.values())),
             attributes=self._attributes.wanted(record.get("attributes", {})),
             forms=self.forms.at(record.get("forms", {})),
+            bits=record.get("bits", {}),
+            first_bits=self._identities.first_bits,
         )
         del flat  # A bytearray cannot be refilled while it has a view.
         listed = record.get("params_at", {})

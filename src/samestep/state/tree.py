@@ -40,7 +40,7 @@ Node = Any
 MAPPINGS: dict[str, Any] = {t.__name__: t for t in (dict, OrderedDict, Counter, defaultdict)}
 SEQUENCES = {kind.__name__: kind for kind in (list, tuple, deque)}
 _SETS = {kind.__name__: kind for kind in (set, frozenset)}
-_FACTORIES = {kind.__name__: kind for kind in (int, float, list, dict, set)}
+FACTORIES = {kind.__name__: kind for kind in (int, float, list, dict, set)}
 CONTAINERS = frozenset([*MAPPINGS.values(), *SEQUENCES.values()])
 FUNCTIONS = (FunctionType, BuiltinFunctionType, MethodType, partial)
 _NO_FUNCTION = object()
@@ -56,7 +56,10 @@ def is_array(value: object) -> bool:
 
 
 def is_stateful(value: object) -> bool:
-    return hasattr(value, "state_dict") and hasattr(value, "load_state_dict")
+    if not (hasattr(value, "state_dict") and hasattr(value, "load_state_dict")):
+        return False
+    # An `nnx.Rngs` answers any name with its default stream.
+    return hasattr(type(value), "state_dict") or not jax.nnx_of(value)
 
 
 def is_stream(value: object) -> bool:
@@ -281,7 +284,7 @@ class Flattener:
             ]
             if kind is not defaultdict:
                 return [kind.__name__, items]
-            if value.default_factory in _FACTORIES.values():
+            if value.default_factory in FACTORIES.values():
                 return [kind.__name__, items, value.default_factory.__name__]
         if self._in_context:
             self.settings[unique_name(name, self.settings)] = text_of(value), value
@@ -414,7 +417,7 @@ class Builder:
             built = [self.build(x, old.get(i), child_name(name, i)) for i, x in enumerate(items)]
             return SEQUENCES[tag]([None if x is _NO_FUNCTION else x for x in built], *option)
         old = current if isinstance(current, dict) else {}
-        mapping = MAPPINGS[tag](*(_FACTORIES[factory] for factory in option))
+        mapping = MAPPINGS[tag](*(FACTORIES[factory] for factory in option))
         for key_node, item in items:
             key = self.build(key_node)
             value = self.build(item, old.get(key), child_name(name, key))

@@ -22,7 +22,7 @@ from samestep.state.tree import Builder, Flattener, Node, unique_name
 
 Record = dict[str, Any]
 
-_SHARED, _APART = "SAMESTEP_SHARED", "SAMESTEP_APART"
+SHARED, _APART = "SAMESTEP_SHARED", "SAMESTEP_APART"
 
 
 def saved_places(tree: Node, arrays: Arrays) -> dict[str, Any]:
@@ -47,7 +47,7 @@ def in_doubt(old: Record, saved: dict[str, Any], flat: Flattener) -> dict[str, s
 
 def as_stated(record: Record) -> Record:
     """The record with what the user has said of its doubts."""
-    shared, apart = (os.environ.get(name, "").split(",") for name in (_SHARED, _APART))
+    shared, apart = (os.environ.get(name, "").split(",") for name in (SHARED, _APART))
     doubts = record.get("doubts", {})
     same = doubts | record.get("containers", {})
     return record | {
@@ -69,7 +69,7 @@ class Doubts:
             raise UsageError(
                 f"state {place!r} and {self.places[place]!r} are one object at join, and the "
                 "release that saved this job did not record whether they still are. Run the same "
-                f"command with {_SHARED}={names!r}, or with {_APART}={names!r} if training had "
+                f"command with {SHARED}={names!r}, or with {_APART}={names!r} if training had "
                 "given one of them a copy"
             )
         self.places = {

@@ -7,7 +7,7 @@ from functools import cached_property
 import torch
 from torch import Tensor
 
-from samestep.state.torch.modules import apply_masks
+from samestep.state.torch.derived import derived_of
 from samestep.torch.buffers import Buffers, Changes
 from samestep.torch.extras import as_sparse
 from samestep.torch.inventory import Inventory, Names
@@ -39,8 +39,9 @@ class PendingUpdate:
         self._has_set_buffers = True
         self.buffers.load(self.new_buffers)
         for module in self.inventory.modules:
-            if module._forward_pre_hooks:
-                apply_masks(module)
+            for each in derived_of(module):
+                if each.source is None or each.source in self.used:
+                    each.compute()
 
     def set_gradients(self, leaving_out: Container[Tensor] = frozenset()) -> None:
         wanted = [each for each in self.trained if each not in leaving_out]

@@ -1,4 +1,4 @@
-"""Keeps torch's compilers from making a call's bits depend on the calls that came before it.
+"""Keeps compilers from making a call's bits depend on the calls that came before it.
 
 Workers differ in how many calls they have made, since they hold different slots and some are new.
 So each call of a compiled function runs what it would run as a process's first call. That is
@@ -15,6 +15,7 @@ from inspect import signature
 from typing import Any
 
 from samestep.system.late_imports import around_import
+from samestep.worker import jax_traces
 
 Call = Callable[..., Any]
 
@@ -32,6 +33,8 @@ _is_compiling = ContextVar("is_compiling", default=False)
 def forget_history() -> None:
     _once_imported("torch._dynamo", _take_over_dynamo)
     _once_imported("torch._inductor.select_algorithm", _take_over_inductor)
+    _once_imported("jax", _take_over_jax)
+    jax_traces.review()
     if (native := sys.modules.get("torch._C")) is not None:
         # TorchScript profiles a function's first call, and runs later ones with other formulas.
         native._jit_set_profiling_mode(False)
@@ -66,6 +69,14 @@ def _take_over_dynamo(dynamo: Any) -> None:
         dynamo.eval_frame._is_skip_guard_eval_unsafe_stance = lambda: False
     if hasattr(dynamo.types, "ConvertFrameReturn"):
         _wrap(dynamo.convert_frame.ConvertFrameAssert, "__call__", _look_at_frame)
+
+
+def _take_over_jax(_jax: Any) -> None:
+    tracing, pjit = (
+        sys.modules.get(f"jax._src.{x}") for x in ("interpreters.partial_eval", "pjit")
+    )
+    if hasattr(tracing, "trace_to_jaxpr") and hasattr(pjit, "_infer_params_cached"):
+        _wrap(tracing, "trace_to_jaxpr", jax_traces.trace)
 
 
 def _take_over_inductor(module: Any) -> None:

@@ -35,6 +35,7 @@ from samestep.state.digest import changed_names, digests
 from samestep.state.jax.outlines import is_tree
 from samestep.state.state import State
 from samestep.state.tensors import as_array, tensor_copy, tensor_kind
+from samestep.state.torch.derived import Recomputed
 from samestep.state.torch.kept_settings import KeptSettings
 from samestep.system.own_code import is_own
 from samestep.worker.body.run import dtype_name
@@ -53,7 +54,7 @@ _PROGRESS_S = 0.1  # How often, at most, a rank that computes alone says that it
 _SLOW_ALONE_S = 10.0
 _NO_STEP = -1  # The step number in a part's seed, so that it differs from any slot's in training.
 # Among the stored sums if the function has changed what it can reach, so a replay must call it.
-_COLLECTS = "\0collects"
+_COLLECTS, _RECOMPUTED = "\0collects", "\0recomputed"
 
 
 class EvaluationPart:
@@ -127,6 +128,7 @@ class Evaluator:
             code, reads = code_digest(function), reads_digest(function, rank)
             call = replace(call, rank=None, code=code, reads=reads, varying=tuple(varying))
         began, settings = time.monotonic(), KeptSettings(self._state.values)
+        derived = Recomputed(self._state.values)
         with generators_kept(), closing(Reader(manifest, is_aside=True)) as reader:
 
             def leaf(slot: int) -> Sums:
@@ -135,7 +137,8 @@ class Evaluator:
                 seed_generators(seed)
                 try:
                     part = EvaluationPart(manifest, reader, slot, ids, seed)
-                    return _leaf(function(part), call.varying)
+                    sums, flags = _leaf(function(part), call.varying), derived.take()
+                    return sums | {_RECOMPUTED: _own_sum(flags)} if flags else sums
                 finally:
                     settings.put_back()  # A rank may get no part, and a replay runs none.
 
@@ -143,12 +146,14 @@ class Evaluator:
             answer = self._work(call, parts, leaf, lambda: self._refuse_change(before), tripwire)
         if answer.error:
             raise UsageError(f"the evaluation named {name!r}: {answer.error}")
+        if counts := answer.sums.get(_RECOMPUTED):
+            derived.repeat(_final(counts, len(parts)).tolist())
         if call.rank == 0 and world_size > 1:
             self._advise(time.monotonic() - began, world_size)
         return {
             key: _final(value, len(parts))
             for key, value in sorted(answer.sums.items())
-            if key != _COLLECTS
+            if key not in (_COLLECTS, _RECOMPUTED)
         }
 
     def _key(self, arguments: object) -> int:
@@ -192,7 +197,7 @@ class Evaluator:
                     tripwire.begin_pass()
                 sums = self._task(call, parts[reply.task * width :][:width], leaf)
                 if is_alone and tripwire.end_pass() and sums is not None:
-                    sums = sums | {_COLLECTS: _leaf({"mark": 1}, ())["mark"]}
+                    sums = sums | {_COLLECTS: _own_sum(1)}
                 wanted = Wanted(call, wanted.tasks, reply.task, sums)
                 tasks_done += 1
                 if tasks_done == 1:
@@ -257,6 +262,10 @@ def _leaf(values: Mapping[str, Any], varying: Collection[str]) -> Sums:
     if unknown := [key for key in varying if key not in sums]:
         raise UsageError(f"varying names {unknown[0]!r}, a key that the function does not return")
     return sums
+
+
+def _own_sum(value: Any) -> Value:
+    return _leaf({"own": value}, ())["own"]
 
 
 def _final(value: Value, leaves: int) -> Any:

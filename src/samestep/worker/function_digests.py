@@ -35,6 +35,7 @@ from samestep.state.outside.plain import NOT_PLAIN, plain_node
 from samestep.state.outside.samples import Sampler
 from samestep.state.outside.saved import Saved
 from samestep.state.tensors import imported_torch, is_module, is_tensor, view_of
+from samestep.state.tree import is_array
 from samestep.system.own_code import is_own
 from samestep.worker.array_reads import described
 
@@ -73,7 +74,7 @@ def reads_digest(function: Any, rank: int) -> int:
 
 def sampled_digest(value: Any) -> int:
     """Like `reads_digest`, but of the first items only, so it is cheap enough for every step."""
-    walk = _Walk()
+    walk = Walk()
     walk.visit(value, 0)
     return digest_of(walk.found)
 
@@ -98,7 +99,7 @@ def walk_from(function: Any) -> "Reach":
     return walk
 
 
-class _Walk:
+class Walk:
     """Of an object it follows only the attributes that the code so far has named."""
 
     def __init__(self) -> None:
@@ -153,7 +154,7 @@ class _Walk:
                 yield cell.cell_contents
 
 
-class _WholeWalk(_Walk):
+class _WholeWalk(Walk):
     """It follows every item to any depth, or else says that it has not."""
 
     def __init__(self) -> None:
@@ -231,16 +232,14 @@ class _WholeWalk(_Walk):
             is_plain = is_a(owner, SimpleNamespace | Namespace) or is_own_code(type(owner))
             if is_plain and self.names & _ANY_ATTRIBUTE:
                 wanted |= {x for x in attributes_of(owner) if type(x) is str and x[:1] != "_"}
-            if is_module(owner):  # Its settings, such as a loss's `label_smoothing`.
-                held = attributes_of(owner).items()
-                wanted |= {k for k, x in held if type(x) in _SCALARS and k[0] != "_"} - {"training"}
+            wanted |= _settings_of(owner)
             for name in sorted(wanted - followed):
                 followed.add(name)
                 self.found.append((at, ascii(name)))
                 self._todo += (each.get(name) for each in tables if name in each)
 
 
-class Reach(_Walk):
+class Reach(Walk):
     objects: dict[int, Any]  # It holds them, so that no id is reused.
 
     def enter(self, value: Any) -> list[Any]:
@@ -249,6 +248,21 @@ class Reach(_Walk):
         cells = value.__closure__ or () if type(value) is FunctionType else ()
         self.objects |= {id(each): each for each in (value, *cells, *type(value).__mro__)}
         return [each for each in patiently(lambda: [*self._inside(value)]) if has_identity(each)]
+
+
+def _settings_of(owner: Any) -> set[str]:
+    """The attributes that a library's code may read, though the program never names them."""
+    if is_a(owner, type | ModuleType | FunctionType):
+        return set()
+    held = {k: x for k, x in attributes_of(owner).items() if type(k) is str and k[:1] != "_"}
+    if is_module(owner):
+        plain = {k for k, x in held.items() if type(x) in (*_SCALARS, tuple, list) or callable(x)}
+        return plain - {"training"} | {"_modules", "_parameters", "_buffers"}
+    if is_own_code(type(owner)):
+        return set()
+    if callable(owner):  # Others, such as a progress bar, have numbers that differ by rank.
+        return set(held)
+    return {k for k, x in held.items() if is_array(x)}
 
 
 def _packed(items: list[Any]) -> bytes:

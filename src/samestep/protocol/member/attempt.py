@@ -22,6 +22,7 @@ from samestep.core.reduce.spec import Name, Spec, label, spell
 from samestep.core.shards.specs import NORM, WEIGHTS
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.layout import vote_team
+from samestep.protocol.leader.deadlines import LATE_DEADLINES, SILENT_DEADLINES
 from samestep.protocol.leader.stalls import SAMPLED_KEYS
 from samestep.protocol.member.backlog import Backlog
 from samestep.protocol.member.exchange import Exchange
@@ -230,7 +231,7 @@ class Attempt:
             self._sent_up = True
             self._port.network.to_leader(self._tally.vote())
 
-    def stall(self, about: tuple[Name, ...]) -> Stall:
+    def stall(self, about: tuple[Name, ...], deadline_s: float) -> Stall:
         """What each rank awaits and has given to these keys, so the leader can explain a stall."""
         contributed: dict[Spec, dict[int, tree.Spans]] = {}
         # One more than the leader asks about tells it that there are others.
@@ -263,11 +264,18 @@ class Attempt:
             or any(x.run and (x.run.asks or x.run.waiting == NORM.name) for x in workers)
             or any(x.run.lingering if x.run else not x.exited for x in workers),
             held=held,
-            threads_at_work=any(
-                x.run and x.run.contributes_until > self._port.now() for x in workers
-            ),
+            threads_at_work=any(self._may_contribute(each, deadline_s) for each in workers),
             threaded=any(x.run and x.run.threaded for x in workers),
         )
+
+    def _may_contribute(self, worker: Worker, deadline_s: float) -> bool:
+        """Whether a waiting worker's other threads may. If they keep at work, they get longer."""
+        run, now = worker.run, self._port.now()
+        if run is None or now > run.contributes_until + SILENT_DEADLINES * deadline_s:
+            return False
+        if self._port.workers.is_at_work(worker.local_rank):
+            run.worked_at = now
+        return now < max(run.contributes_until, run.worked_at + LATE_DEADLINES * deadline_s)
 
     def _has_pieces(self) -> bool:
         try:

@@ -208,6 +208,7 @@ class Heartbeats:
         is_met = context.view is not None and context.view.ahead == context.step
         lag_s = max(quiet_s - is_met * max((x.head_start_s for x in workers), default=0.0), 0.0)
         asked = idle and context.directive.inquire
+        about, deadline_s = context.directive.about, context.policy.deadline_s
         return Activity(
             busy=tuple(worker.rank for worker in present if worker.busy),
             starting=bool(starting),
@@ -217,7 +218,7 @@ class Heartbeats:
             unhurried=self._catching_up() or any(worker.unhurried for worker in workers),
             waited_s=lag_s if any(worker.blocked for worker in present) else 0.0,
             idle=idle,
-            stall=attempt.stall(context.directive.about) if attempt and asked else None,
+            stall=attempt.stall(about, deadline_s) if attempt and asked else None,
             quiet_s=silent_s,
             evaluating=tuple(each.rank for each in workers if each.evaluating and not each.exempt),
             exempt=tuple(worker.rank for worker in workers if worker.exempt),

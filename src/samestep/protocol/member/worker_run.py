@@ -40,7 +40,8 @@ class WorkerRun:
     delivered: set[Name] = field(default_factory=set)  # The results that it has been sent.
     waiting: Name | None = None  # The result that it is waiting for.
     threaded: bool = False  # See `Waiting`.
-    contributes_until: float = -inf  # Until when its other threads may yet contribute.
+    contributes_until: float = -inf  # Until when its other threads may yet contribute,
+    worked_at: float = -inf  # and when they were last seen at work.
     done: Done | None = None
     witnesses: bool = False
     parcel_from: int | None = None  # For a follower, the agent whose results it has been sent.

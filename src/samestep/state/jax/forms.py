@@ -7,14 +7,23 @@ itself has made, and the record names that one for each node that lies elsewhere
 from typing import Any
 
 from samestep.core.errors import UsageError
-from samestep.state.jax.values import FunctionForm
+from samestep.state.jax.values import FunctionForm, forms_in, nnx_of
 from samestep.state.tree import Flattener
 from samestep.state.weak import reference
+
+
+def place_of(form: Any, forms: dict[str, Any]) -> str | None:
+    return next((place for place, each in forms.items() if each == form), None)
 
 
 class Forms:
     def __init__(self, flat: Flattener) -> None:
         self.first = {place: node.form for place, node in flat.jax_nodes.items()}
+        self.of_results = dict(self.first)
+        """Those, and the forms that objects of nnx have as trees, which their gradients share."""
+        for place, node in flat.jax_nodes.items():
+            if nnx_of(node.value):
+                self.of_results |= {f"{place}/{n}": x for n, x in enumerate(forms_in(node.value))}
         self._began = {
             place: (reference(node.value), [*map(reference, node.children)])
             for place, node in flat.jax_nodes.items()
@@ -24,9 +33,6 @@ class Forms:
     def release(self) -> None:
         """Lets go of the children of the first nodes that have been freed."""
         self._began = {place: x for place, x in self._began.items() if x[0]() is not None}
-
-    def place_of(self, form: Any) -> str | None:
-        return next((place for place, first in self.first.items() if first == form), None)
 
     def describe(self, flat: Flattener) -> dict[str, str]:
         """Raises `UsageError` for a node that a restore could not make."""
@@ -42,7 +48,7 @@ class Forms:
                         "would make a new one; put a new one in the state at each update"
                     )
             if place not in self.first or self.first[place] != node.form:
-                if (first := self.place_of(node.form)) is None:
+                if (first := place_of(node.form, self.first)) is None:
                     what = f"{kind} whose static fields, such as functions,"
                     what = "function that" if type(node.form) is FunctionForm else what
                     raise UsageError(

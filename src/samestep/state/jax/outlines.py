@@ -5,6 +5,7 @@ the place where the state had it, since every rank has that.
 """
 
 import sys
+from collections import defaultdict
 from collections.abc import Callable
 from typing import Any
 
@@ -12,12 +13,19 @@ import numpy as np
 
 from samestep.core.errors import UsageError
 from samestep.state.jax import values as jax
-from samestep.state.jax.forms import Forms
-from samestep.state.tree import class_name
+from samestep.state.jax.forms import Forms, place_of
+from samestep.state.tree import FACTORIES, class_name
 
 Outline = Any
 # A gradient's mapping may have only some keys of the state's, so these are made from a dict.
-_MAPPINGS = "builtins.dict", "flax.core.frozen_dict.FrozenDict", "flax.nnx.statelib.State"
+_WITH_DEFAULT = {f"collections.defaultdict of {name}": kind for name, kind in FACTORIES.items()}
+_MAPPINGS = (
+    "builtins.dict",
+    "collections.OrderedDict",
+    "flax.core.frozen_dict.FrozenDict",
+    "flax.nnx.statelib.State",
+    *_WITH_DEFAULT,
+)
 
 
 def is_tree(value: object) -> bool:
@@ -38,13 +46,15 @@ def taken_apart(value: Any, key: str, forms: Forms, leaves: dict[str, Any]) -> O
         leaves[key] = value
         return key
     form, children = jax.opened(value)
-    if (tag := class_name(kind)) in _MAPPINGS:
+    factory = value.default_factory if kind is defaultdict else None
+    tag = next((x for x, each in _WITH_DEFAULT.items() if each is factory), class_name(kind))
+    if tag in _MAPPINGS:
         if not all(type(each) in (str, int) for each in value):
             raise UsageError(f"key {key!r} has a dict whose keys are not all strings or integers")
         own = {str(each): each for each in value}
         children = [(own[label], child) for label, child in children]
     elif kind not in (list, tuple):
-        if (place := forms.place_of(form)) is None:
+        if (place := place_of(form, forms.of_results)) is None:
             raise UsageError(
                 f"key {key!r} is a {kind.__name__}, and the state had none like it at join; "
                 "return dicts, lists and tuples, or trees like those in the state"
@@ -59,7 +69,9 @@ def put_together(outline: Outline, forms: Forms, leaf: Callable[[str], Any]) -> 
     tag, items = outline
     built = {key: put_together(each, forms, leaf) for key, each in items}
     if tag.startswith("@"):
-        return forms.first[tag[1:]].unflatten(built.values())
+        return forms.of_results[tag[1:]].unflatten(built.values())
+    if tag in _WITH_DEFAULT:
+        return defaultdict(_WITH_DEFAULT[tag], built)
     module, _, name = tag.rpartition(".")
     return getattr(sys.modules[module], name)(built if tag in _MAPPINGS else built.values())
 

@@ -69,6 +69,16 @@ def opened(node: Any) -> tuple[Any, list[tuple[str, Any]]]:
     return form, [(util.keystr(path, simple=True), child) for path, child in children]
 
 
+def forms_in(tree: Any) -> list[Any]:
+    """Of all its nodes. It may contain itself, as an object of nnx can."""
+    todo, forms = [tree], {}
+    for each in todo:
+        if each is not None and is_node(each) and id(each) not in forms:
+            forms[id(each)], children = opened(each)
+            todo += (child for _, child in children)
+    return list(forms.values())
+
+
 def nnx_of(value: object) -> Any:
     """Flax's `nnx` if this is one of its objects, which change in place. Otherwise None."""
     nnx = sys.modules.get("flax.nnx")

@@ -67,7 +67,7 @@ def unrestorable(name: str, what: str) -> UsageError:
 
 def class_of(module: Any) -> type:
     """The module's class, ignoring the subclass that torch makes for a parametrized module."""
-    kind: type = _utils("parametrize").type_before_parametrizations(module)
+    kind: type = nn_utils("parametrize").type_before_parametrizations(module)
     return kind
 
 
@@ -209,7 +209,7 @@ def arrange(module: Any, layout: Description, found: dict[str, Any]) -> None:
 
     `found` has the modules and parameters by label, and new parameters are added to it.
     """
-    torch, parametrize = imported_torch(), _utils("parametrize")
+    torch, parametrize = imported_torch(), nn_utils("parametrize")
     for number, hook in _pruning_hooks(module).items():
         del module._forward_pre_hooks[number]
         vars(module).pop(hook._tensor_name, None)
@@ -239,10 +239,10 @@ def finish(module: Any, layout: Description) -> None:
     """Adds the code that computes pruned and parametrized tensors. Arrange all modules first."""
     if _is_parametrized(module):
         for key in module.parametrizations:
-            _utils("parametrize")._inject_property(module, key)
+            nn_utils("parametrize")._inject_property(module, key)
     for key in layout["pruned"]:
         # Any pruning method would do, since each only multiplies by the mask.
-        hook = _utils("prune").Identity()
+        hook = nn_utils("prune").Identity()
         hook._tensor_name = key
         module.register_forward_pre_hook(hook)
 
@@ -303,7 +303,7 @@ def unsaved_attributes(module: Any) -> dict[str, Any]:
     }
 
 
-def _utils(name: str) -> Any:
+def nn_utils(name: str) -> Any:
     return importlib.import_module(f"torch.nn.utils.{name}")
 
 
@@ -313,7 +313,7 @@ def _is_parametrized(module: Any) -> bool:
 
 def _pruning_hooks(module: Any) -> dict[int, Any]:
     hooks = module._forward_pre_hooks.items()
-    return {k: hook for k, hook in hooks if isinstance(hook, _utils("prune").BasePruningMethod)}
+    return {k: hook for k, hook in hooks if isinstance(hook, nn_utils("prune").BasePruningMethod)}
 
 
 def _hooks(module: Any) -> list[str]:

@@ -1,6 +1,7 @@
 """Saves and loads a torch optimizer so that neither reading it nor referring to it does harm."""
 
 import copy
+import sys
 from collections import deque
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
@@ -38,6 +39,16 @@ class Lookups:
             if reorder and order[len(order) - len(new) :] != list(map(id, new)):
                 for parameter in new:
                     state[parameter] = state.pop(parameter)
+
+
+def mere_lookups(parts: list[Content]) -> set[int]:
+    """The ids of the empty entries that only their optimizers hold. No snapshot lists those."""
+    return {
+        id(state[key])
+        for state in (part.get().state for part in parts if is_optimizer(part.get()))
+        for key in state.keys() - _filled(state).keys()
+        if sys.getrefcount(state[key]) == 2  # The optimizer's reference, and the call's.
+    }
 
 
 def _leave_out_empty_entries(_optimizer: Any, saved: dict[str, Any]) -> None:

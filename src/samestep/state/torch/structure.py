@@ -74,9 +74,13 @@ class Structure:
                 found[name] = places
         return found
 
+    def first(self) -> dict[str, Any]:
+        """The modules and parameters that the state had at `join`. None if one has been freed."""
+        return {name: first() for name, first in self._first.items()}
+
     def rebuild(self, record: Record, parts: list[Content]) -> dict[Any, list[list[Any]]]:
         """Rebuilds the modules. Returns the parameters of each group, by optimizer."""
-        found: dict[str, Any] = {name: first() for name, first in self._first.items()}
+        found = self.first()
         changed = record.get("modules", {})
         for label in changed.keys() & found.keys():
             own, counts = changed[label].get("settings", {}), modules.counts(found[label])

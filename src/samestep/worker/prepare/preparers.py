@@ -12,6 +12,7 @@ import signal
 import socket
 import struct
 import threading
+import traceback
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
@@ -235,5 +236,9 @@ def _serve(
             *place, held = _REQUEST.unpack(request)
             with value_file.written(partial(prepare, Place(*place), held)) as file:
                 socket.send_fds(link, [b"."], [file.fileno()])
+    except ConnectionError:
+        pass  # The worker has gone.
+    except BaseException:
+        traceback.print_exc()  # The worker sees only that this process has died.
     finally:
         os._exit(0)

@@ -18,13 +18,14 @@ from numpy.typing import NDArray
 
 from samestep.core.errors import DataError, UsageError
 from samestep.state import safetensors_file
-from samestep.state.tensors import ALIGNMENT, imported_torch, tensor_view
+from samestep.state.tensors import ALIGNMENT, imported_torch, is_tensor, tensor_view
 from samestep.state.tree import CONTAINERS, Builder, Flattener, class_name, raw_bytes
 from samestep.system.linux import memfd_create
 
 _LEAST_MAPPED_BYTES = 1 << 20  # A smaller array is copied, since a mapping holds a descriptor.
 _BASES = dict, list, tuple
 _SUBCLASS = "samestep: a subclass"  # The only key of a dict that stands for an instance of one.
+_JAGGED = "samestep: a jagged tensor"  # Likewise.
 _KEPT_ERRORS = {each.__name__: each for each in (DataError, UsageError)}
 
 
@@ -35,10 +36,10 @@ class PrepareError(Exception):
 def written(function: Callable[[], Any]) -> FileIO:
     flat = Flattener()
     try:
-        outcome = {"value": _flattened(flat, _plain(function()))}
+        outcome = json.dumps({"value": _flattened(flat, _plain(function()))})
     except Exception as error:
         trace = "".join(traceback.format_exception(error))
-        outcome = {"error": [type(error).__name__, str(error), trace]}
+        outcome = json.dumps({"error": [type(error).__name__, str(error), trace]})
     file = FileIO(memfd_create("samestep"), "r+")
     mapped = np.empty(0, np.uint8)
 
@@ -55,7 +56,7 @@ def written(function: Callable[[], Any]) -> FileIO:
                 count = os.pwrite(file.fileno(), rest.data, offset)
                 rest, offset = rest[count:], offset + count
 
-    safetensors_file.write(flat.arrays, {"outcome": json.dumps(outcome)}, allocate, copy)
+    safetensors_file.write(flat.arrays, {"outcome": outcome}, allocate, copy)
     return file
 
 
@@ -64,7 +65,7 @@ def read(descriptor: int) -> Any:
     arrays, metadata = safetensors_file.read(mmap.mmap(descriptor, 0))
     outcome = json.loads(metadata["outcome"])
     if "value" in outcome:
-        return _in_own_classes(_InPlace(arrays).build(outcome["value"]))
+        return _in_own_classes(_InPlace(arrays).build(outcome["value"]), [])
     kind, text, trace = outcome["error"]
     error = _KEPT_ERRORS[kind](text) if kind in _KEPT_ERRORS else PrepareError(f"{kind}: {text}")
     error.add_note(f"In the process that ran `prepare`:\n{trace}")
@@ -74,6 +75,8 @@ def read(descriptor: int) -> Any:
 def _plain(value: Any) -> Any:
     """The value in containers that a state may hold. What has no such form stays, to be refused."""
     kind: Any = type(value)
+    if is_tensor(value) and value.layout is imported_torch().jagged:
+        return {_JAGGED: [value.values(), value.offsets(), value.lengths(), value._ragged_idx]}
     if isinstance(value, Mapping):
         items: Any = {key: _plain(item) for key, item in value.items()}
         if not isinstance(value, dict):
@@ -104,13 +107,19 @@ def _base_that_holds_all(value: Any) -> Any:
     return base if base in _BASES and is_bare else None
 
 
-def _in_own_classes(value: Any) -> Any:
+def _in_own_classes(value: Any, offsets: list[Any]) -> Any:
+    """It collects `offsets`, since jagged tensors fit together only if theirs are one tensor."""
     if isinstance(value, list | tuple):
-        return type(value)(map(_in_own_classes, value))
+        return type(value)(_in_own_classes(item, offsets) for item in value)
     if not isinstance(value, dict):
         return value
     for key, item in value.items():
-        value[key] = _in_own_classes(item)
+        value[key] = _in_own_classes(item, offsets)
+    if _JAGGED in value:
+        values, own, lengths, axis = value[_JAGGED]
+        offsets.append(own)
+        first = next(each for each in offsets if each.dtype == own.dtype and each.equal(own))
+        return imported_torch().nested.nested_tensor_from_jagged(values, first, lengths, axis)
     if _SUBCLASS not in value:
         return value
     address, name, items = value[_SUBCLASS]

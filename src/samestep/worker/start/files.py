@@ -7,6 +7,7 @@ This module imports only the standard library. See journal/one-program.md.
 """
 
 import os
+import re
 import sys
 from collections import Counter, deque
 from contextlib import suppress
@@ -32,6 +33,9 @@ _MOST_WRITES = 10_000
 _MOST_UNFINISHED = 64  # Of native code's new files, so many are watched for a rename.
 _TICK_S = 0.02  # Files get their times from a coarser clock.
 _SYSTEM = "/proc/", "/sys/", "/dev/", "/run/", "/var/run/"
+# Libraries keep caches, credentials and loggers' databases in these, which are meant to change.
+_OF_LIBRARIES = re.compile(r"^/(etc|usr|var/(cache|lib))/|/\.|/krb5cc|\.(db|sqlite3?)(-\w+)?$")
+_TABLES = ".csv", ".tsv", ".jsonl"
 _LEDGER = "/ledger.sqlite"  # `load_state` reads it from C, and coordinators write it.
 _STDLIB, _SAMESTEP = os.path.dirname(os.__file__) + "/", f"{Path(__file__).parents[2]}/"
 _EVENTS = frozenset(("open", "os.rename", "os.system", "subprocess.Popen"))
@@ -121,11 +125,13 @@ class Files:
                 )
         source = sources.read(module, path, content)
         self.code |= self._digested(module, path, source)
-        if self._has_joined and self._lies_with_program(path):
+        is_near = self._lies_with_program(path)
+        if self._has_joined and (is_near or path not in sources.written):
             self._late = self._late | digested(module, path, source)
             if os.getpid() != self._pid:  # A preparer has no vote of its own.
-                name = path.removeprefix(f"{os.path.dirname(self._script)}/")
-                sources.note_forked(self._name(name), _digest(source))
+                roots = [os.path.dirname(self._script)] if is_near else sys.path
+                names = (path.removeprefix(f"{os.path.abspath(root)}/") for root in roots)
+                sources.note_forked(self._name(min(names, key=len, default=path)), _digest(source))
         return source
 
     def step_ended(self) -> None:
@@ -208,7 +214,10 @@ class Files:
             return  # Reading a pipe would drain it.
         is_wanted = is_direct or path in self._named or self._lies_with_program(path)
         # A text that a library reads elsewhere may be a credential, which is meant to change.
-        if is_wanted or (self._is_spelled(path) and not _is_text(path)):
+        if is_wanted or (
+            (not _OF_LIBRARIES.search(path) or self._is_spelled(path))
+            and (path.endswith(_TABLES) or not _is_text(path))
+        ):
             self._note_input(path, as_of)
 
     def _is_spelled(self, path: str) -> bool:
