@@ -17,7 +17,7 @@ then again as a finished job. Under 0.2.0, those and the 11 on iterators were no
 A stand-in, now `tests/programs/plain.py`, runs a PyTorch program with plain autograd in one process. Of 18 programs,
 15 came within 1.2e-7 of their result under 0.2.0. A GAN differed by 2e-3, and passed a limit of 1e-5
 once it had no biases whose true gradient is zero, and a smooth activation. A BERT with Adafactor
-differed by 1e-4, and experts under bfloat16 autocast by 5e-4. Those two were not traced.
+differed by 1e-4, and experts under bfloat16 autocast by 5e-4. Both are [rounding](bugs/two-programs-differ-from-autograd.md).
 
 ## 74 programs that were meant to be correct
 

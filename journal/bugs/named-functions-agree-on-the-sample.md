@@ -65,5 +65,9 @@ Code that can compute an attribute's name, by `getattr`, `vars` or the like, has
 ## Still open: a library's objects
 
 A second independent attempt got mixed sums from a loss's `label_smoothing`, a DataFrame, a sparse matrix and a compiled pattern. The first and last are now read, and the tables end the sharing.
-Other attributes of a library's object count only if the program names them, so a layer's setting inside a `Sequential` is missed. That could be read, so it is a known issue and no limit.
-`test_a_setting_of_a_librarys_layer_counts` has the expected failure.
+Other attributes of a library's object counted only if the program named them, so a layer's setting inside a `Sequential` was missed.
+
+**Fix.** The walk enters a layer's layers, parameters and buffers, every public attribute of a library's callable object, and the public arrays of any other.
+`test_a_setting_of_a_librarys_layer_counts` has five forms. A named call now reads the model's weights once more.
+
+**What is left.** A number or a private attribute in a library's object that cannot be called. Progress bars and loggers have such numbers, which differ by rank, so reading them would end the sharing of correct programs.

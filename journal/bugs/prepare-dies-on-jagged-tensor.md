@@ -1,17 +1,11 @@
-# A jagged tensor from `prepare` ends the job with "a process has died", and no cause
+# A jagged tensor from `prepare` ended the job with no cause
 
-**Open.** An independent test of the clients found it in 0.5.0. No fix has been tried.
+**Found by** an independent test of the clients.
 
-Class: lesser. Takes: plain use.
+**How it showed.** The job said only that a process which runs `prepare` had died.
 
-Promise: 12, and docs/interface.md: `prepare` may return CPU tensors, and an exception is raised in its step.
+**Cause.** The value's outline was turned into JSON outside the block that reports errors, and the process swallowed what was raised there.
 
-Trigger: `prepare` returns `torch.nested.nested_tensor(rows, layout=torch.jagged)`.
+**Fix.** A jagged tensor travels as its values, offsets and lengths. An outline that is no JSON is reported in its step, and any other error of that process is printed.
 
-Expected: the tensor, or a refusal by name. Came: "a process that runs `prepare` has died".
-
-Cause (read, not traced): in `worker/prepare/value_file.py`, `written` calls `json.dumps` and `safetensors_file.write` outside its `try`, and `_serve`'s `finally: os._exit(0)` swallows what they raise. Probably the jagged size, a SymInt, is no JSON.
-
-Repeats: 3 of 3. Control: the same rows as a list exit 0.
-
-Its script is in [`checks.patch`](../unfinished/checks.patch). It has no expected failure in `tests/` yet.
+**Test.** `test_jagged_tensors_come_back_and_fit_together` in `tests/interface/test_prepare_beside_the_program.py`.

@@ -1,6 +1,6 @@
 """rounding_twins.py bert|experts WAY [without key biases]: trains, and saves the weights to a file.
 
-WAY is `samestep`, or a plain loop that weights each slot's `gradient` or its `loss` by its 3 records.
+WAY is `samestep`, or a plain loop that weights each slot's `gradient` or its `loss` by its count.
 With `compare` it prints the largest differences. See ../bugs/two-programs-differ-from-autograd.md.
 """
 

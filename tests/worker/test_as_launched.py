@@ -393,6 +393,7 @@ def test_machines_whose_prepare_imports_different_copies_are_refused(shell, fold
     text = text.replace("(gradient)", "(lambda part: {'g': part.prepared}, prepare=prepare)")
     for host in 2, 3:
         put(shell.folder / f"home{host}{folder}/rates.py", host)
+        (shell.folder / f"home{host}").mkdir(exist_ok=True)
         (shell.folder / f"home{host}/train.py").write_text(text)
     for each in launch(shell, (2, 3), cwd=lambda host: f"home{host}").values():
         assert "different versions of the program's file rates.py" in each.ends_with(2).err

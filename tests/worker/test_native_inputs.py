@@ -40,7 +40,7 @@ put = lambda x: pyarrow.parquet.write_table(pyarrow.table({"x": [x]}), NAME)
 
 
 def functions(library):
-    return f"NAME = os.environ.get('RATE_FILE', {NAME!r}){LIBRARIES[library]}"
+    return f"NAME = open('path').read() if os.path.exists('path') else {NAME!r}{LIBRARIES[library]}"
 
 
 def put(shell, library, value):
@@ -74,8 +74,8 @@ def test_nor_if_it_lies_far_from_the_program(shell, tmp_path_factory, monkeypatc
 
 
 @pytest.mark.parametrize(("library", "name"), [("pyarrow", "rate.parquet"), ("libc", "rate.csv")])
-def test_nor_if_nothing_spells_its_path(shell, tmp_path_factory, monkeypatch, library, name):
-    monkeypatch.setenv("RATE_FILE", str(tmp_path_factory.mktemp("data") / name))
+def test_nor_if_nothing_spells_its_path(shell, tmp_path_factory, library, name):
+    (shell.folder / "path").write_text(str(tmp_path_factory.mktemp("data") / name))
     job = edit_while_it_waits(shell, library, loop="if n == 4: wait(); die_once()")
     assert f"{name} has changed since" in job.ends_with(2).err
 
