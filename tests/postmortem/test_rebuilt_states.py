@@ -128,3 +128,16 @@ def test_an_edited_settings_file_is_no_more_trusted_than_an_edited_script(shell)
     settings.write_text("0.9")
     shell.run(*fork)
     assert average(shell, "fork", 10) == true_average(10)
+
+
+def test_an_edit_whose_trace_is_gone_by_the_next_recorded_state_saves_nothing(shell):
+    program(shell, more="state['last'] = n")
+    run(shell, "--until", 40, code=75)
+    program(shell, more="state['last'] = -1 if n == 9 else n")
+    fork = "fork", "run", "--at", 10, "--dir", "fork", "train.py"
+    assert "step 10: the state is not" in shell.run(*fork, code=4).err
+    assert not (shell.folder / "fork").exists()
+    for _ in "as an edit", "once the job has accepted it":
+        assert "step 10: the state is not" in run(shell, "--until", 10, code=4).err
+        assert 10 not in status(shell)["checkpoints"]
+        run(shell)

@@ -6,6 +6,7 @@ import shutil
 import tarfile
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 import samestep
@@ -220,3 +221,18 @@ def test_a_run_whose_first_snapshot_has_other_bytes_now_resumes(shell, capsys, f
     for each in shell.folder.glob("versioned/**/*.safetensors") if files == "lost" else ():
         each.unlink()
     ends_as_expected(shell, "versioned", "--dir", "versioned", "versioned_job.py")
+
+
+@slow
+@only("32862d7-carrying")
+def test_a_fault_after_an_upgrade_passes_over_the_checkpoint_that_has_no_carried_data(shell):
+    (shell.folder / "KILL").touch()
+    shell.run("run", "--dir", "collecting", "collecting_job.py", env={"SLEEP": "6:4"})
+    assert not (shell.folder / "KILL").exists()
+    assert np.load(shell.folder / "totals.npy").tolist() == list(range(4, 49, 4))
+
+
+@slow
+@only("32862d7-carrying")
+def test_a_short_run_rebuilds_a_count_that_it_only_prints(shell):
+    assert "48 records" in shell.run("run", "--dir", "counting", "counting_job.py").out

@@ -4,6 +4,11 @@ import json
 
 import pytest
 
+import samestep
+from samestep.client import Target
+from samestep.storage.run_files import RunFiles
+from tests.interface import small_jobs
+
 pytestmark = pytest.mark.slow
 
 PROGRAM = """
@@ -59,6 +64,15 @@ def test_what_the_callback_collects_has_each_step_once(shell):
     for _ in "resumed", "run again":
         run(shell)
         assert kept(shell) == list(range(12))
+
+
+@pytest.mark.parametrize("at", [2, 6, 7])
+def test_what_a_forks_callback_collects_has_each_step_once(shell, at):
+    write(shell, before="job.on_metrics(lambda number, row: kept.append(number))")
+    run(shell, "--keep-every", 2)
+    shell.run("fork", "run", "--at", at, "--dir", "fork")
+    run(shell, folder="fork")
+    assert kept(shell) == list(range(12))
 
 
 def test_a_replay_calls_an_evaluation_that_collects(shell):
@@ -128,3 +142,140 @@ def test_a_replay_that_gives_other_pieces_is_refused(shell):
     run(shell, "--until", 4, code=75)
     (shell.folder / "train.py").write_text(SHARDED.format(rate=0.25))
     assert "the sharded state is not what it was" in run(shell, code=4).err
+
+
+def test_a_fork_whose_rerun_could_not_restore_some_data_is_refused_by_name(shell):
+    pytest.importorskip("torch")
+    before = """
+        import torch
+        torch.manual_seed(0)
+        held_out = iter(torch.utils.data.DataLoader(range(99), shuffle=True))
+    """
+    small_jobs.write(shell, before=before, loop="if n % 4 == 3: state['w'] += int(next(held_out))")
+    run(shell, "--keep-every", 4)
+    shell.run("fork", "run", "--at", 6, "--dir", "fork")
+    assert "held_out" in run(shell, folder="fork", code=2).err
+
+
+HELD = """
+def hold(number, at):
+    if number == at:
+        open(f"held{job.rank}", "w").close()
+        while not os.path.exists("go"):
+            time.sleep(0.02)
+hold.samestep_scratch = True
+kept = []
+"""
+DUMP = "import json; json.dump(kept, open(f'kept{job.rank}', 'w'))"
+
+
+def start_and_hold(shell, *options):
+    job = shell.start("run", "--dir", "run", "--coordinators", 1, *options, "train.py")
+    shell.until((shell.folder / "held0").exists)
+    return job
+
+
+def test_a_stop_within_a_step_does_not_save_what_that_step_has_collected(shell):
+    function = "def gradient(part): hold(part.step, 5); kept.append(part.step); return {'g': 1}"
+    small_jobs.write(shell, before=HELD + function, after=DUMP)
+    job, stop = start_and_hold(shell), shell.start("stop", "--dir", "run")
+    shell.until(lambda: RunFiles(shell.folder / "run").history().runs.is_stopping)
+    shell.run("status", "--dir", "run")  # By its end, the worker has been asked to check its state.
+    (shell.folder / "go").touch()
+    job.ends_with(75), stop.ends_with(0)
+    run(shell)
+    assert kept(shell) == sorted([*range(12)] * 4)
+
+
+def test_a_shrink_sees_what_a_leaver_has_collected_since_the_last_search(shell):
+    loop = "if n % 100 == 0 or (n, job.rank) == (275, 2): kept.append(n)\nhold(n, 280)"
+    small_jobs.write(shell, before=HELD, loop=loop, after=DUMP, steps=300)
+    job = start_and_hold(shell, "--machines", 3)
+    shell.run("resize", "--dir", "run", "--machines", 2)
+    (shell.folder / "go").touch()
+    assert "would lose what rank 2 has in `kept`" in job.ends_with(2).err
+    run(shell, "--machines", 3)
+    assert kept(shell, 2) == [0, 100, 200, 275]
+
+
+MARKING = """
+import os, signal
+import numpy as np
+import samestep
+
+marks = np.zeros(1 << 20, bool)
+
+def die():
+    if os.path.exists("armed"):
+        os.remove("armed")
+        os.kill(os.getpid(), signal.SIGKILL)
+
+def mark(part):
+    marks[part.ids * 40_009 + 777] = True
+    return {"n": 1}
+
+with samestep.join(samestep.Manifest.from_counts([24]), seed=1, global_batch=1, state=None) as job:
+    for step, _ in job.map_reduce(mark):
+        if step.number == 20:
+            die()
+print(marks.sum(), "marks")
+"""
+
+
+def test_a_lone_worker_with_no_state_keeps_its_few_marks_in_a_large_array(shell):
+    (shell.folder / "train.py").write_text(MARKING)
+    (shell.folder / "armed").touch()
+    assert "24 marks" in run(shell).out
+
+
+SHIFTING = """
+import signal
+import numpy as np
+import samestep
+
+def body(step):
+    state["w"] += 0.25
+    try:
+        for part in step.parts:
+            if step.number == 3:
+                open(f"held{step.rank}", "w").close()
+                if step.rank == 2:
+                    signal.pause()
+            part.contribute("n", 1)
+        return step.result("n")
+    finally:
+        state["w"] -= 0.25
+
+data, state = samestep.Manifest.from_counts([99]), {"w": np.zeros(1 << 20)}
+with samestep.join(data, seed=1, global_batch=3, slots=3, state=state) as job:
+    for _ in job.steps(body):
+        state["w"] += 1
+"""
+
+
+def test_a_stop_that_lacks_a_machine_saves_no_state_that_the_step_function_has_shifted(shell):
+    (shell.folder / "train.py").write_text(SHIFTING)
+    shell.environment["SAMESTEP_SECRET"], address = shell.secret, shell.address()
+    job, target = ("--coordinators", address), Target(None, (address,), shell.secret.encode())
+    ledger = shell.start("coordinator", *job, "--listen", address, "--dir", "run/coordinator-0")
+    options = "--machines", 3, "--machine-timeout", 5, "train.py"
+    agents = [shell.start("agent", *job, "--dir", f"run/agent-{n}", *options) for n in range(3)]
+    shell.until(lambda: len(list(shell.folder.glob("held*"))) == 3)
+    last = RunFiles(shell.folder / "run").history().view.machines[2]
+    agents.pop(int(last.home[-1])).process.kill()
+    shell.status_when(lambda now: "more of" in now.waiting_for, target)
+    shell.run("stop", *job)
+    for agent in agents:
+        agent.ends_with(75)
+    ledger.process.kill()
+    shell.until(lambda: not shell.processes())
+    assert (samestep.load_state(shell.folder / "run", 3)["w"] == 3).all()
+
+
+def test_diff_and_fork_tell_jobs_apart_that_differ_only_in_their_pieces(shell):
+    for folder, rate in ("run", 0.5), ("other", 0.25):
+        (shell.folder / "train.py").write_text(SHARDED.format(rate=rate))
+        run(shell, folder=folder)
+    assert shell.run("diff", "run", "other", "--json", code=1).json["state_differs"]
+    fork = shell.run("fork", "run", "--at", 4, "--dir", "fork", "train.py", code=4)
+    assert "the sharded state is not what it was" in fork.err

@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from samestep.core.entries import StateCheck, digest_of
 from samestep.core.errors import Exit
 
 from .world import require
@@ -24,7 +25,10 @@ def look_back(job, kind):
         job.habits.strays_at = step
         referee.excused.add(Exit.NOT_REPRODUCIBLE)
     referee.excused.add(Exit.STOPPED)
-    job.policy, referee.ending = replace(job.policy, until=step), None
+    vouched = StateCheck(
+        digest_of([("weights", true_digest)]), b"", (), pieces=referee.digest_of_pieces(step)
+    ).whole
+    job.policy, referee.ending = replace(job.policy, until=step, until_state=vouched), None
     job.start_agents()
 
     def is_over():

@@ -223,6 +223,9 @@ class Referee:
     def digest_of_state(self, step):
         return checksum(self._states[step])
 
+    def digest_of_pieces(self, _step):
+        return 0
+
     def entered(self, worker):
         step, task = worker.step, worker.go.assignment
         require(step <= self.history.cursor, f"{worker.address} is past the cursor")

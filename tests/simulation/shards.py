@@ -13,7 +13,7 @@ from samestep.core.blocks import block_of
 from samestep.core.entries import Checkpoint, Commit, Machine, Sharding, StateSource, View
 from samestep.core.errors import DataError
 from samestep.core.messages.agents import Action
-from samestep.core.messages.saving import Saved
+from samestep.core.messages.saving import Saved, digest_of_pieces
 from samestep.core.messages.shards import (
     Build,
     Declared,
@@ -282,6 +282,11 @@ class ShardedReferee(Referee):
                 state = mixed(state, total(step - 1, slots, piece))
             self._pieces[step, piece] = state
         return self._pieces[step, piece]
+
+    def digest_of_pieces(self, step):
+        return step and digest_of_pieces(
+            [block_of(self.piece_at(step, x)) for x in range(len(LENGTHS))]
+        )
 
     def require_piece(self, step, piece, state, who):
         true = self.piece_at(step, piece) if step else None  # A fresh state is still on trial.

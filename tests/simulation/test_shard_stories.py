@@ -1,11 +1,13 @@
 """Sharded state needs no replay as long as each piece has one holder left."""
 
 from functools import partial
+from unittest.mock import patch
 
 import pytest
 
 from samestep.core.entries import Policy, StateSource
 from samestep.core.errors import Exit
+from samestep.protocol.leader import checkpoint_schedule
 from samestep.protocol.member.shards.pieces import Pieces
 from samestep.protocol.member.shards.saving import PieceSaving
 from samestep.protocol.member.shards.step import ShardedStep
@@ -133,7 +135,8 @@ def test_a_slow_write_saves_the_pieces_of_its_own_step():
     update_pieces_while_their_write_hangs()
     bug = plant(*SHARD_BUGS["a piece changes while it is saved"])
     unchecked = plant(PieceSaving._put, "x.block != now", "False")  # Else no such save counts.
-    with bug, unchecked, pytest.raises(Violation, match="checkpoint 3 has a wrong piece"):
+    unvoted = plant(checkpoint_schedule._vouched, "if saved.pieces and", "if False and")
+    with bug, unchecked, unvoted, pytest.raises(Violation, match="checkpoint 3 has a wrong piece"):
         update_pieces_while_their_write_hangs()
 
 
@@ -201,3 +204,24 @@ def test_a_rare_story_passes_and_catches_its_planted_bug(story, bug):
         for seed in range(30):
             story(seed)
     story(seed)
+
+
+@pytest.mark.parametrize("place", [0, 3], ids=["a writer's own", "one that writers fetch"])
+def test_a_piece_that_flips_at_rest_enters_no_checkpoint(place):
+    job = begin(0, 4, at=8, copies=1)
+    job.referee.excused.add(Exit.FAILED)
+    job.referee.require_piece = lambda *_: None  # It would object to the flip itself.
+    pieces, moved = job.agents()[place].member.context.pieces, PieceSaving.advance
+    flipped = []
+
+    def flip_then_save(saving):
+        if not flipped and pieces.step == 9 and pieces.is_complete:
+            flipped.append(held := next(iter(pieces.held.values())))
+            held.data[0] ^= 1
+        if flipped:
+            moved(saving)
+
+    with patch.object(PieceSaving, "advance", flip_then_save):
+        assert job.world.run(120, job.ended)
+    assert "a piece of the sharded state" in job.referee.ending.reason
+    assert 9 not in job.referee.history.checkpoints

@@ -6,12 +6,14 @@ import numpy as np
 import pytest
 
 from samestep.core.errors import DataError
+from samestep.core.listing import Listing
 from samestep.core.seats import Seats
 from samestep.launcher.set_watch import Watch
 from samestep.storage import pool_sets
 from samestep.storage.archive import Archive
 from samestep.storage.checkpoints import Checkpoints
 from samestep.storage.claims import FolderClaim, claim_shared
+from samestep.storage.traffic import Unreadable
 from samestep.system.anchors import anchor, making
 
 
@@ -37,6 +39,16 @@ def test_nothing_is_written_beneath_a_lost_mount(share):
     away.replace(share)
     digest = Checkpoints([share]).save(1, state, job=7)
     assert list(Checkpoints([share]).paths()) == [(1, digest)]
+
+
+def test_no_checkpoint_counts_as_missing_while_its_mount_is_lost(share):
+    store, data = Checkpoints([share]), np.zeros(8, np.uint8)
+    reader = store.open(1, store.publish(1, Listing(store.put(1, [[data]], job=7)), job=7))
+    share.rename(share.with_name("away"))
+    share.mkdir()
+    for look in store.paths, reader.visit:
+        with pytest.raises(Unreadable, match="may not be mounted"):
+            look()
 
 
 def test_a_write_within_a_brief_outage_does_not_count(share):

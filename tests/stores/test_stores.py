@@ -10,7 +10,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from tests.interface.small_jobs import run, write
+import samestep
+from tests.interface.small_jobs import result, run, write
 from tests.stores.server import s3_server
 
 pytestmark = [
@@ -226,3 +227,23 @@ def test_a_store_keeps_the_program_for_a_replay(shell, store):
     shutil.rmtree(shell.folder / "run")
     (shell.folder / "train.py").write_text("raise SystemExit(1)\n")
     assert "own copy of train.py" in shell.run("replay", "--dir", url, "--step", 5).err
+
+
+def test_a_job_moves_off_the_store_with_its_checkpoints(shell, store):
+    write(shell, loop="if n == 2: job.checkpoint('best')")
+    run(shell, "--checkpoint-dir", store.url, "--until", 8, workers=1, code=75)
+    run(shell, "--checkpoint-dir", "shared", workers=1)
+    assert samestep.load_state(shell.folder / "shared", "best")["w"][0] == 3
+
+
+def test_a_pool_on_the_store_restarts_on_its_own_disk(shell, store):
+    write(shell, loop="if n == 5 and once('held'): time.sleep(1000)")
+    host, port = shell.address().split(":")
+    where = "--dir", "run", "--checkpoint-dir", store.url, "--host", host, "--port", port
+    line = "launch", "--pool", "1-2", *where, "train.py"
+    shell.environment["SAMESTEP_SECRET"] = shell.secret
+    first = shell.start(*line)
+    shell.until((shell.folder / "held").exists)
+    first.process.kill()
+    shell.until(lambda: not shell.processes())
+    assert result(shell.run(*line)) == 12

@@ -75,6 +75,7 @@ _ANNOTATIONS: dict[str, object] = {
     "until": Annotated[
         int | None, Option(min=0, metavar="STEP", help="Checkpoint and stop on entering this step.")
     ],
+    "until_state": Annotated[int | None, Option(min=0, hidden=True)],
     "replay_from": Annotated[int | None, Option(min=0, hidden=True)],
     "caller": Annotated[int | None, Option(hidden=True)],
     "verbose": Verbose,

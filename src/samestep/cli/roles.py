@@ -47,7 +47,12 @@ def coordinator(
     ] = "null",
     former: Annotated[
         Path | None,
-        Option("--former-checkpoint-dir", hidden=True, help="The last run's shared folder."),
+        Option(
+            "--former-checkpoint-dir",
+            hidden=True,
+            readable=False,
+            help="The last run's shared folder.",
+        ),
     ] = None,
     heritage: Annotated[
         str, Option(hidden=True, help="What the launcher found of earlier runs, in JSON.")

@@ -1,5 +1,6 @@
 """`samestep run`: run a whole job, with all its coordinators and agents, on this machine."""
 
+from dataclasses import replace
 from pathlib import Path
 from typing import Annotated
 
@@ -11,6 +12,8 @@ from samestep.launcher.last_word import tell_caller
 from samestep.launcher.local import run_job
 from samestep.launcher.options import MAX_LOCAL_MACHINES, AgentOptions
 from samestep.launcher.supervisor import RunResult
+from samestep.protocol.leader.stopping import UNRECORDED
+from samestep.storage.run_files import RunFiles
 
 
 @takes_agent_options
@@ -27,8 +30,11 @@ def run(
 ) -> None:
     """Run a job on this machine, and restart whatever dies."""
     options.refuse_beside_pool(spares=spares or None)
+    layout = folder, options.machines(machines), spares, coordinators
     try:
-        end = run_job(options, folder, options.machines(machines), spares, coordinators)
+        end = run_job(options, *layout)
+        if end.reason.startswith(UNRECORDED) and (state := _until_state(options, folder)):
+            end = run_job(replace(options, until_state=state), *layout)
     except (SamestepError, OSError) as error:
         if options.caller is None:
             raise
@@ -36,3 +42,13 @@ def run(
     if options.caller is not None:
         tell_caller(options.caller, end.code, end.reason)
     end.exit()
+
+
+def _until_state(options: AgentOptions, folder: Path) -> int | None:
+    # Few runs need these, so the others do not wait for them.
+    from samestep.postmortem.ledger_reader import LedgerReader
+    from samestep.postmortem.rerun import own_state
+
+    assert options.until is not None
+    ledger = LedgerReader.decode((files := RunFiles(folder)).payloads())
+    return own_state(options.until, files, ledger, None, trust=options.trust)

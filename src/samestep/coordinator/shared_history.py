@@ -17,6 +17,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from samestep.coordinator.archivist import Archivist, LearnedLog
+from samestep.coordinator.former_folders import bring_checkpoints, unless_hung
 from samestep.core import entries
 from samestep.core.entries import Break, Checkpoint, Commit, Entry, Finish, Halt, Run, TakeUp, View
 from samestep.core.errors import DataError, Exit, UsageError, trying_to
@@ -26,11 +27,8 @@ from samestep.core.seats import Seats
 from samestep.protocol import unsaved
 from samestep.protocol.history import History
 from samestep.storage import adoption, pool_sets, tokens
-from samestep.storage.checkpoints import Checkpoints
-from samestep.storage.claims import FolderClaim, claim_shared, require_unclaimed
-from samestep.storage.programs import Programs
+from samestep.storage.claims import FolderClaim, require_unclaimed
 from samestep.storage.tenancy import RENEW_S, Tenancy
-from samestep.storage.traffic import Unreadable
 from samestep.system.anchors import cast_off
 from samestep.system.event_loop import on_a_thread
 from samestep.system.paths import Location, is_url, locate
@@ -227,7 +225,10 @@ class SharedHistory:
         last, is_found = history.proven_folder, False
         for former in self._formers([last] if last else []):
             with suppress(OSError, DataError, UsageError):  # That may be why the job leaves it.
-                if await on_a_thread(FolderClaim(folder := locate(former)).owner) != history.job:
+                if (
+                    await unless_hung(former, FolderClaim(folder := locate(former)).owner)
+                    != history.job
+                ):
                     continue
                 archivist = Archivist(folder, self._ledger, job=lambda: history.job)
                 with suppress(UsageError):  # The two have diverged.
@@ -310,37 +311,9 @@ class SharedHistory:
         formers = self._formers(history.shared_folders)
         if not formers or not self._archivist:
             return
-        folder, job = self._archivist.checkpoint_dir, history.job
-        kept = [each.files for each in history.retention.kept.values()]
-
-        def bring() -> None:
-            here = Checkpoints([folder])
-
-            def lacking() -> set[tuple[int, int]]:
-                present = here.paths().keys()
-                return {file for files in kept if present.isdisjoint(files) for file in files}
-
-            unread = {}
-            for former in reversed(formers):
-                if (wanted := lacking()) and (found := wanted & _files_in(former)):
-                    log.warning("copying the job's checkpoints from %s to %s", former, folder)
-                    claim_shared(folder, job)
-                    with suppress(DataError):  # Only a replay of edited steps would miss them.
-                        Programs([folder, locate(former)]).gather()
-                    problems = here.fetch(found, Checkpoints([locate(former)]), job=job)
-                    for file, problem in problems.items():
-                        log.warning("a checkpoint was not copied: %s", problem)
-                        if isinstance(problem, Unreadable):
-                            unread[file] = problem
-            if unread and (left := unread.keys() & lacking()):
-                raise DataError(
-                    f"{unread[max(left)]}. Mend that, and run the same command again. To go on "
-                    "without that checkpoint, delete its file"
-                )
-
         self.trouble = "copying the checkpoints from the job's former shared folder"
         try:
-            await on_a_thread(bring)
+            await bring_checkpoints(history, formers, self._archivist.checkpoint_dir)
         except DataError as error:
             raise UsageError(f"the job's checkpoints cannot follow it: {error}") from None
         finally:
@@ -542,15 +515,6 @@ class SharedHistory:
             return False
         self.trouble, self._is_refused = "", False
         return True
-
-
-def _files_in(former: str) -> set[tuple[int, int]]:
-    """The job may have left this folder because it is broken."""
-    try:
-        return set(Checkpoints([locate(former)]).paths())
-    except (DataError, UsageError) as error:
-        log.warning("the job's former shared folder is passed over: %s", error)
-        return set()
 
 
 def _is_refused_credential(error: DataError) -> bool:

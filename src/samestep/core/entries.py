@@ -121,6 +121,8 @@ class Policy(Record, frozen=True):
     # machines. Use it for preemptible ones. See journal/pool.md.
     pool: bool = False
     audit: float | None = None  # The share of slots to repeat. See `protocol.leader.audits`.
+    # What the program that committed the steps has rebuilt for `until`, as `StateCheck.whole`.
+    until_state: int | None = None
 
     @property
     def heartbeat_s(self) -> float:
@@ -267,6 +269,14 @@ class StateCheck(Record, frozen=True):
     needed: tuple[int, ...] = ()  # and, in that order, the highest with a value of its own.
     pieces: int = 0  # A digest of the sharded state. Zero: not recorded, as up to 0.5.
 
+    @property
+    def whole(self) -> int:
+        """A digest of the state with its pieces."""
+        return digest_of((self.digest, self.pieces))
+
+    def has_other_pieces(self, other: "StateCheck") -> bool:
+        return len({self.pieces, other.pieces} - {0}) > 1
+
 
 class Pacing(Record, frozen=True):
     """What a leader knows of the machines' speeds, for the next one. No result depends on it."""
@@ -382,6 +392,7 @@ class Fork(Record, frozen=True, tag=8):
     carried: tuple[str, ...] = ()  # What the parent had outside `state` at this step, and needed.
     # The parent ended here, and its last pass may have set train or eval modes for that reason.
     doubts_modes: bool = False
+    collects: bool = False  # As in `Delivered`. The parent may have found that only later.
 
 
 class Evaluation(Record, frozen=True, tag=9):

@@ -44,6 +44,7 @@ class AgentOptions:
     checkpoint_dir: Location | None = None
     until: int | None = None
     replay_from: int | None = None  # Set only by a rerun, as in `samestep replay`.
+    until_state: int | None = None  # Set only by `samestep run`. See `Policy`.
     caller: int | None = None  # A link to the only worker, which has started this job itself.
     verbose: bool = False
 
@@ -93,6 +94,7 @@ class AgentOptions:
             keep_checkpoints=self.keep_checkpoints,
             keep_older=self.keep_older,
             until=self.until,
+            until_state=self.until_state,
             replay_from=self.replay_from,
             keep_every=self.keep_every,
             self_test=not self.no_self_test,

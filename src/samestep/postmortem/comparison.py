@@ -43,6 +43,8 @@ def _same_state(a: LedgerReader, b: LedgerReader, step: int) -> bool | None:
     """Whether the jobs entered the step with one state. None if the ledgers do not show that."""
     ours, theirs = a.state(step), b.state(step)
     if ours and theirs:
+        if ours.has_other_pieces(theirs):
+            return False
         # A release that was not `tidy` may have another digest for the same state.
         return ours.digest == theirs.digest or (False if ours.tidy == theirs.tidy else None)
     if step >= min(a.history.cursor, b.history.cursor):

@@ -25,11 +25,14 @@ from samestep.core.entries import (
     Start,
     View,
 )
-from samestep.core.errors import UsageError
+from samestep.core.errors import Exit, UsageError
 from samestep.core.keepers import of_higher_ranks
+from samestep.launcher.supervisor import RunResult
 from samestep.postmortem.ledger_reader import LedgerReader
 from samestep.postmortem.rerun import (
     DEFAULT_WORKERS,
+    Rerun,
+    own_state,
     refuse_parents_steps,
     rerun_to,
     shared_entries,
@@ -37,6 +40,7 @@ from samestep.postmortem.rerun import (
 )
 from samestep.postmortem.series import rows_of
 from samestep.protocol.history import History, forked_job_id
+from samestep.protocol.leader.stopping import UNRECORDED, other_state
 from samestep.protocol.old_runs import lacks_modes
 from samestep.protocol.retention import File
 from samestep.state.state import has_changed_modes
@@ -90,12 +94,9 @@ def create_fork(
                 )
             workers = _size_of_rerun(ledger, at, workers)
             with rerun_to(at, files, ledger, script, workers, trust=trust) as rebuilt:
-                if not (rebuilt.checked or rebuilt.same_program):
-                    raise UsageError(
-                        f"the ledger has no state from step {at} on, so nothing can show that a "
-                        "changed program rebuilds the one that the job had. Name the program and "
-                        "the arguments that ran those steps: samestep fork ... -- old_train.py ARGS"
-                    )
+                if not rebuilt.same_program and at and ledger.state(at) is None:
+                    own = rebuilt.checked and own_state(at, files, ledger, workers, trust=trust)
+                    _require_state(at, rebuilt, own or None)
                 source = rebuilt.files
                 checkpoint = _copy_checkpoint(source, source.history(), at, folder, job)
         elif _doubts_modes(ledger, checkpoint, folder) and _is_of_old_release(ledger, at):
@@ -115,11 +116,24 @@ def create_fork(
         names, metrics = ledger.history.names_of(at), entry.metrics.get(at - 1, {})
         added.append(replace(checkpoint, names=names, metrics=metrics, late_metrics={}))
     entry = replace(entry, carried=_carried(ledger, at, added[0] if added else None))
+    entry = replace(entry, collects=ledger.history.collects)
     first = _copy_checkpoint(files, ledger.history, 0, folder, job) if at and added else None
     firsts = [replace(first, names=(), metrics={}, late_metrics={})] if first else []
     why = f"forked from {files.location} at step {at}"
     write_history(folder, kept(), [*firsts, entry, *added], why)
     FolderClaim(folder).make(job)
+
+
+def _require_state(at: int, rebuilt: Rerun, own: int | None) -> None:
+    """An edit can change a value that is gone again by the next state that the ledger has."""
+    if own is None:
+        raise UsageError(
+            f"{UNRECORDED} {at}, so nothing can show that a changed program rebuilds the one that "
+            "the job had. Name the program and the arguments that ran those steps: "
+            "samestep fork ... -- old_train.py ARGS"
+        )
+    if rebuilt.state(at) != own:
+        RunResult(Exit.NOT_REPRODUCIBLE, other_state(at)).exit()
 
 
 def _doubts_modes(ledger: LedgerReader, checkpoint: Checkpoint, folder: Path) -> bool:

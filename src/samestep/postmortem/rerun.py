@@ -96,6 +96,11 @@ class Rerun(NamedTuple):
     checked: bool  # Whether it came to a state that the ledger has.
     same_program: bool
 
+    def state(self, step: int) -> int | None:
+        """That of its checkpoint, as `StateCheck.whole`."""
+        saved = self.files.history().checkpoints[step].state
+        return saved.whole if saved else None
+
 
 @contextmanager
 def rerun_to(
@@ -124,6 +129,24 @@ def rerun_to(
             earlier = stack.enter_context(leg).files
         run = partial(_run, files, ledger, script, workers, first, earlier, trust=trust)
         yield stack.enter_context(_checked_rerun(run, ledger, stop))
+
+
+def own_state(
+    step: int, files: RunFiles, ledger: LedgerReader, workers: int | None, *, trust: bool
+) -> int | None:
+    """What the job's own program rebuilds for a step whose state the ledger lacks, if it can."""
+    print(
+        f"samestep: rebuilding step {step} with the job's own program, to compare", file=sys.stderr
+    )
+    try:
+        with rerun_to(step, files, ledger, None, workers, trust=trust) as own:
+            return own.state(step) if own.same_program and own.checked else None
+    except UsageError as error:
+        print(f"samestep: {error}", file=sys.stderr)
+    except SystemExit as failure:  # It has said why.
+        if failure.code not in tuple(Exit):
+            raise
+    return None
 
 
 @contextmanager

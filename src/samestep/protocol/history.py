@@ -155,6 +155,7 @@ class History:
         # What a refused resume leaves the job with: the program that last took it further, and the
         # halt that came after that, if it was no failure.
         self._proven: Start | None = None
+        self._proven_at = 0  # The cursor when that program first did, unless it was the first.
         self._clean_halt: Halt | None = None
         self._proven_resize: Resize | None = None  # The one under which the job last committed.
         self.finished_at: int | None = None
@@ -275,6 +276,10 @@ class History:
 
     def _is_proven(self, start: Start | None) -> bool:
         return bool(start and self._proven and start.program == self._proven.program)
+
+    def is_of_other_program(self, step: int) -> bool:
+        """Whether the job came to this past step with another program than the one in force."""
+        return self.is_unproven or step < self._proven_at
 
     def is_matched(self, step: int, admitted_at: Collection[int]) -> bool:
         is_stateless = self.start is not None and self.start.settings.stateless
@@ -444,6 +449,7 @@ class History:
                 self.delivered = 0  # With its id, a fork begins a new run of the program's logger.
                 self.finished, self.broke_at, self.trial = False, None, None
                 self.left_at, self._break_compared, self._break_final = None, False, False
+                self.collects |= entry.collects
                 self.checks.note_fork(entry.carried)
                 self.run_s = 0.0
 
@@ -455,7 +461,9 @@ class History:
         """What the callback has collected goes back with the rest of rank 0's carried data."""
         if self.collects and view.survivor != 0:
             known = self.checkpoints.get(view.start)
-            had = 0 if view.start == self.origin else known.delivered if known else None
+            had = known.delivered if known and view.start else None
+            if had is None and view.start == self.origin:
+                had = 0
             self.delivered = self.delivered if had is None else had
 
     def _stand_ins(self) -> list[int]:
@@ -511,6 +519,8 @@ class History:
 
     def _note_progress(self) -> None:
         self.proven_folder = "".join(self.shared_folders[-1:])
+        if self.is_unproven and self._proven:
+            self._proven_at = self.cursor
         if self.edited:
             self.checks.note_edit()
         self.start = self._proven = self.last_recorded

@@ -6,6 +6,7 @@ block, and raises `Unreadable` for a disk's error, and `DataError` for what is d
 
 import json
 from collections.abc import Callable, Container, Iterable, Iterator, Sequence
+from contextlib import suppress
 from itertools import accumulate
 from threading import Lock
 from typing import TypeVar
@@ -20,6 +21,7 @@ from samestep.core.reduce.combine import Bytes
 from samestep.state.safetensors_file import sizes_in
 from samestep.storage.block_files import BlockFile, BlockFiles, by_digest
 from samestep.storage.traffic import Traffic, Unreadable
+from samestep.system.anchors import require_present
 from samestep.system.parallel import in_threads
 from samestep.system.paths import Location
 
@@ -37,12 +39,12 @@ def first_sound(
     problem = DataError(absent)
     for path in paths:
         try:
-            if (value := read(path)) is not None:
-                return value
-            if not isinstance(problem, Unreadable):
-                problem = DataError(f"{path} is damaged")
-        except (FileNotFoundError, NotADirectoryError):
-            pass
+            with suppress(FileNotFoundError, NotADirectoryError):
+                if (value := read(path)) is not None:
+                    return value
+                if not isinstance(problem, Unreadable):
+                    problem = DataError(f"{path} is damaged")
+            require_present(path.parent)
         except OSError as error:
             problem = Unreadable(f"cannot read {path}: {error.strerror}")
     raise problem

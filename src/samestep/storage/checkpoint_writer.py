@@ -4,7 +4,7 @@ from collections.abc import Container
 
 from samestep.core.errors import DataError
 from samestep.core.listing import Listing
-from samestep.core.messages.saving import Join, Saved, Share
+from samestep.core.messages.saving import Join, Saved, Share, digest_of_pieces
 from samestep.protocol.ports import SaveOrder
 from samestep.state.checkpoint_file import Cut
 from samestep.storage.checkpoints import Checkpoints
@@ -48,4 +48,5 @@ class ShareWriter:
         parts = [*cut.head, *cut.carried]
         own = store.put(join.step, parts, job=job, base=order.base, carried=len(cut.carried))
         listing = Listing(own[: len(cut.head)] + join.tensors, own[len(cut.head) :], join.pieces)
-        return Saved(join.view, join.step, store.publish(join.step, listing, job=job))
+        digest = store.publish(join.step, listing, job=job)
+        return Saved(join.view, join.step, digest, pieces=digest_of_pieces(join.pieces))

@@ -12,6 +12,7 @@ from contextlib import contextmanager, suppress
 from functools import partial
 from math import inf
 from pathlib import Path
+from threading import get_ident
 
 import numpy as np
 
@@ -45,14 +46,6 @@ _NAME = re.compile(
 
 class _NotWritten(Exception):
     """A copy has failed on the side that writes. The `DataError` is its argument."""
-
-
-@contextmanager
-def _writing() -> Iterator[None]:
-    try:
-        yield
-    except DataError as error:
-        raise _NotWritten(error) from None
 
 
 class Checkpoints:
@@ -173,28 +166,34 @@ class Checkpoints:
         problems = {}
         for file in sorted(files):
             try:
-                finish = self._fetch(file, source, job)
+                self._fetch(file, source, job)
             except _NotWritten as failure:
                 raise failure.args[0] from failure.args[0].__cause__
             except DataError as error:
                 problems[file] = error
-            else:
-                finish()
         return problems
 
-    def _fetch(self, file: File, source: "Checkpoints", job: int) -> Callable[[], None]:
-        """Does all the reading. What it returns writes the checkpoint's own file."""
-        content = [source.stored(file, None)]
-        with _writing():
-            lacking = {each.block: each for each in self.lacking(file[0], content, job=job)}
+    def _fetch(self, file: File, source: "Checkpoints", job: int) -> None:
+        def write(block: Block | None, data: Bytes) -> None:
+            with self._writing():
+                self.add(file, lacking[block] if block else None, [data], job=job)
 
-        def write(block: Block, data: Bytes) -> None:
-            with _writing():
-                self.add(file, lacking[block], [data], job=job)
-
+        content = source.stored(file, None)
+        with self._writing():
+            lacking = {each.block: each for each in self.lacking(file[0], [content], job=job)}
         if lacking:
             source.open(*file).visit(write, lacking)
-        return partial(self.add, file, None, content, job=job)
+        write(None, content)
+
+    @contextmanager
+    def _writing(self) -> Iterator[None]:
+        self.traffic.writers.add(get_ident())
+        try:
+            yield
+        except DataError as error:
+            raise _NotWritten(error) from None
+        finally:
+            self.traffic.writers.remove(get_ident())
 
     def stored(self, file: File, block: Block | None) -> Bytes:
         """A block that the checkpoint lists, or else its own file. Raises `DataError`."""

@@ -1,10 +1,12 @@
 """Reads of checkpoint files that show their progress, so that a slow one is not taken for hung."""
 
 import time
+from contextlib import suppress
 from math import inf
 
 from samestep.core.errors import DataError
 from samestep.core.reduce.combine import Bytes
+from samestep.system.anchors import require_present
 from samestep.system.paths import Location
 from samestep.system.stores import RangeFile, Url
 
@@ -21,6 +23,7 @@ class Traffic:
 
     def __init__(self, request_s: float = inf) -> None:
         self.moved = 0  # Bytes. Threads may lose each other's counts, so it only shows progress.
+        self.writers: set[int] = set()  # The threads that are storing a part of a copy.
         self._request_s = request_s
         self._size = _MOST_BYTES if request_s == inf else _LEAST_BYTES
 
@@ -46,10 +49,13 @@ class Traffic:
 
 
 def files_in(folder: Location) -> list[Location]:
-    """A folder that is missing is empty."""
+    """A folder that is missing is empty, unless it is missing with the job's shared folder."""
+    files: list[Location] = []
     try:
-        return list(folder.iterdir())
-    except (FileNotFoundError, NotADirectoryError):
-        return []
+        require_present(folder)
+        with suppress(FileNotFoundError, NotADirectoryError):
+            files = list(folder.iterdir())
+        require_present(folder)
     except OSError as error:
         raise Unreadable(f"cannot list {folder}: {error.strerror}") from error
+    return files

@@ -1,4 +1,4 @@
-"""Keeps writes to a shared folder from landing beneath its mount point.
+"""Keeps what lies beneath a mount point from being taken for the shared folder.
 
 A process that has found the folder *anchors* it, by a file which only that folder has. From then
 on, whatever else appears at its path is an outage, and never a new folder. A write counts only if
@@ -59,11 +59,20 @@ def cast_off(folder: Path | Url) -> None:
         _anchors.pop(folder, None)
 
 
+def require_present(folder: Path | Url) -> None:
+    """Call on finding something missing from the folder. Raises OSError if that is an outage."""
+    if isinstance(folder, Path) and (found := _anchor_of(folder)):
+        found.require()
+
+
+def _anchor_of(folder: Path) -> _Anchor | None:
+    return next(filter(None, map(_anchors.get, (folder, *folder.parents))), None)
+
+
 @contextmanager
 def making(path: Path) -> Iterator[None]:
     """Makes the folder in which the caller then makes `path`. Raises OSError in an outage."""
-    found = next(filter(None, map(_anchors.get, path.parents)), None)
-    if found:
+    if found := _anchor_of(path.parent):
         found.require()
     path.parent.mkdir(parents=True, exist_ok=True)
     yield

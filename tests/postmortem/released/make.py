@@ -115,6 +115,13 @@ def ended_runs(_):
     return ["frozen", "ends", "ends.py"]
 
 
+def carrying_runs(_):
+    os.environ["SLEEP"] = "0:57"  # So a few seconds more make it too long to replay unasked.
+    for name in (names := ["collecting", "counting"]):
+        run(name, "--workers", "1", "--until", "5", f"{name}_job.py", code=75)
+    return names
+
+
 def run_of_the_first_release(_):
     script = Path("torch_job.py").read_text().replace("import samestep", "import samestep.torch")
     Path("torch_job.py").write_text(script)  # That release did not import it on demand.
@@ -129,6 +136,7 @@ with tempfile.TemporaryDirectory(prefix="runs-") as scratch:
     found = {}
     lone = {"6cfad21-frozen": frozen_run, "1d03edf": run_of_the_first_release}
     lone |= {"d97963f-ended": ended_runs, "d97963f-versioned": versioned_run}
+    lone |= {"32862d7-carrying": carrying_runs}
     names = lone.get(RELEASE, runs_of_every_release)(found)
     if RELEASE not in (*lone, "6cfad21"):
         names += runs_since_1f57569(found)

@@ -1,7 +1,9 @@
 """What the leader and the machines say of a checkpoint. See `protocol.leader.shares`."""
 
+from collections.abc import Sequence
+
 from samestep.core.blocks import Block
-from samestep.core.entries import Machine, Record
+from samestep.core.entries import Machine, Record, digest_of
 
 
 class SavePlan(Record, frozen=True):
@@ -27,6 +29,11 @@ class Saved(Record, frozen=True):
     digest: int  # Of the checkpoint's file, or 0 if this machine has not written it.
     error: str = ""
     share: Share | None = None
+    pieces: int = 0  # Of those that the file lists, as in `StateCheck`.
+
+
+def digest_of_pieces(pieces: Sequence[Block]) -> int:
+    return digest_of(list(enumerate(map(digest_of, pieces)))) if pieces else 0
 
 
 class Join(Record, frozen=True):

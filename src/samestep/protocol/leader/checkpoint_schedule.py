@@ -212,7 +212,9 @@ class CheckpointSchedule:
         sharers = [each.id for each in checkpoint_sharers(asked) if each.id in able]
         request = asked.number, self.step
         latest = ((agent, heartbeats[agent].saved) for agent in sharers if agent in heartbeats)
-        reports = {agent: x for agent, x in latest if x and (x.view, x.step) == request}
+        reports = {
+            agent: _vouched(x, draft) for agent, x in latest if x and (x.view, x.step) == request
+        }
         self.joining.hear(reports, date)
         able = able if self.joining.has_begun else members
         writers = [each for each in checkpoint_writers(asked) if each.id in able]
@@ -284,3 +286,11 @@ class CheckpointSchedule:
         deadlines = 1 if synced else _LAST_HOPE_DEADLINES * 2**self._lapses
         since = self._answered_at.setdefault(synced, date)
         return abs(date - since) >= deadlines * policy.deadline_s
+
+
+def _vouched(saved: Saved, draft: Checkpoint) -> Saved:
+    """A writer cannot tell that a piece which it has fetched had changed in its holder's memory."""
+    if saved.pieces and draft.state and draft.state.pieces not in (0, saved.pieces):
+        why = "a piece of the sharded state is not the one that its holders voted for"
+        return Saved(saved.view, saved.step, 0, why)
+    return saved

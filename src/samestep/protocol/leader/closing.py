@@ -58,7 +58,7 @@ def close_step(
         return found
     if step == history.cursor and not tie:
         suspects.require_certainty(history, tally.since)
-    stopping.require_proof(step)
+    stopping.require_proof(tally)
     is_owed = step - 1 in history.matching.owed and term.recorded_state(step) is not None
     if is_owed and tally.checked and history.is_matched(step, tally.admitted_at.values()):
         return Matched(step)

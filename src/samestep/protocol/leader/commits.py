@@ -115,8 +115,7 @@ def state_mismatch(history: History, recorded: StateCheck | None, tally: Tally) 
     if recorded is None or not tally.findings.state:
         return ""
     if (found := _found_state(tally, history)).digest == recorded.digest:
-        differ = len({found.pieces, recorded.pieces} - {0}) > 1
-        return f"the sharded state {_HAS_CHANGED}" * differ
+        return f"the sharded state {_HAS_CHANGED}" * found.has_other_pieces(recorded)
     old, new = recorded.part_digests, found.part_digests
     names = _differing_names(sorted(tally.findings.state), old, new) if len(old) == len(new) else []
     what = f"the state's key {_listed(names)}" if names else "the state"

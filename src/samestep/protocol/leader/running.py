@@ -41,7 +41,7 @@ from samestep.protocol.leader.cover_review import CoverReview
 from samestep.protocol.leader.monitor import Monitor
 from samestep.protocol.leader.recovery import ends_unmatched, reason_to_go_back
 from samestep.protocol.leader.roll_call import EndOfView
-from samestep.protocol.leader.stopping import Stopping
+from samestep.protocol.leader.stopping import Stopping, may_save
 from samestep.protocol.leader.term import Term
 from samestep.protocol.tally import Tally
 
@@ -343,7 +343,8 @@ class Running:
         is_usable &= step > self._view.ahead  # None can be made without the survivor.
         is_free = policy.until is None and not term.stop_requested
         is_long = abs(date - self._view.time) >= policy.checkpoint_every_s
-        return is_usable and is_free and is_long and term.checkpoint_schedule.due(policy, date)
+        is_due = is_usable and is_free and is_long and term.checkpoint_schedule.due(policy, date)
+        return is_due and may_save(term, step)
 
     @property
     def _may_admit(self) -> bool:

@@ -11,6 +11,8 @@ from samestep.core.errors import Exit
 from samestep.core.messages.saving import Join, Saved, Share
 from samestep.protocol.halt import MustHalt
 
+_FIRST_SHARE_DEADLINES = 10  # An empty share comes at once, and says nothing of the disk's speed.
+
 
 def different_files(step: int) -> MustHalt:
     return MustHalt(
@@ -34,7 +36,7 @@ class Joining:
     @property
     def has_begun(self) -> bool:
         """A small state is not split, and the leader learns that only from the answers."""
-        return any(share.tensors or share.pieces for share in self._shares.values())
+        return bool(self._shares)
 
     def hear(self, answers: Mapping[int, Saved], date: float) -> None:
         for agent, answer in answers.items():
@@ -70,5 +72,7 @@ class Joining:
         if not any(x in self.orders if self.orders else x not in self._shares for x in able):
             return "a machine has left with its share"
         # Shares are alike in size, so the time that the others took says what to expect.
+        if not any(share.tensors or share.pieces for share in self._shares.values()):
+            deadline_s *= _FIRST_SHARE_DEADLINES
         limit_s = deadline_s + 2 * abs(self._moved_at - self._began_at)
         return "a machine is late with its share" * (abs(date - self._moved_at) >= limit_s)

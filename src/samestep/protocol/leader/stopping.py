@@ -10,13 +10,21 @@ A large state is recorded only now and then. What a replay rebuilds in between c
 replay has gone on from it to a state that the ledger has. A resume must do the same, so a
 checkpoint past the last such state is of no use to it. `--until` saves one all the same, and
 replays the steps that are left.
+
+An edit can change a value that is gone again by the next recorded state. So a program other than
+the one that ran those steps saves only a recorded state, or that of `Policy.until_state`.
 """
 
-from samestep.core.entries import StateSource, View
+from samestep.core.entries import StateCheck, StateSource, View
 from samestep.core.errors import Exit
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.leader.carried import needs_no_checkpoint
+from samestep.protocol.leader.commits import state_check
+from samestep.protocol.leader.proofs import fork_command
 from samestep.protocol.leader.term import Term
+from samestep.protocol.tally import Tally
+
+UNRECORDED = "the ledger has no state of step"
 
 
 def settles(term: Term, step: int) -> bool:
@@ -29,11 +37,28 @@ def settles(term: Term, step: int) -> bool:
     )
 
 
+def may_save(term: Term, step: int) -> bool:
+    """Whether a replay's state of this step is the job's, once the next recorded one is.
+
+    `replay` keeps no checkpoint, and `fork` judges its own.
+    """
+    is_own = not term.history.is_of_other_program(step)
+    return is_own or term.roster.policy.replay_from is not None or settles(term, step)
+
+
+def other_state(step: int) -> str:
+    return (
+        f"step {step}: the state is not the one that the job's own program of that time rebuilds. "
+        "Likely cause: the program has changed"
+    )
+
+
 class Stopping:
     def __init__(self, term: Term, view: View) -> None:
         self.closes = False  # At the current step.
         self.is_brief = False  # That step is only compared, and not saved. See `departures`.
         self.saved: int | None = None  # The replayed step that is saved, if it closes at a later.
+        self._saved_state: StateCheck | None = None
         self._term, self._view = term, view
         self._was_asked = False  # When the last step was opened.
 
@@ -56,18 +81,23 @@ class Stopping:
             self._save_or_close(step)
         self._was_asked = term.stop_requested
 
-    def require_proof(self, step: int) -> None:
+    def require_proof(self, tally: Tally) -> None:
         """Call before the checkpoint counts. Raises `MustHalt` if nothing has vouched for it."""
-        term, history = self._term, self._term.history
-        unchecked = self.closes and self.saved is not None and term.recorded_state(step) is None
-        # `replay` keeps no checkpoint, and `fork` judges its own.
-        if unchecked and history.is_unproven and term.roster.policy.replay_from is None:
+        term, policy = self._term, self._term.roster.policy
+        if policy.until is None or may_save(term, policy.until):
+            return
+        if policy.until_state is None:
             raise MustHalt(
                 Exit.USAGE,
-                f"the ledger has no state after that of step {history.checks.step}, so nothing "
-                f"can show that a changed program rebuilds the job's state of step {self.saved}. "
-                "Use the program and the arguments that ran those steps",
+                f"{UNRECORDED} {policy.until}, so nothing can show that a changed program rebuilds "
+                "the one that the job had. Use the program, arguments and files that ran those "
+                f"steps, as {fork_command(policy.until)} does",
             )
+        if tally.step == self.saved:
+            self._saved_state = state_check(tally, term.history)
+        is_vouched = self._saved_state and self._saved_state.whole == policy.until_state
+        if self.closes and self.saved is not None and not is_vouched:
+            raise MustHalt(Exit.NOT_REPRODUCIBLE, other_state(self.saved))
 
     def _is_provable(self, step: int) -> bool:
         """The step before a stop gets a checkpoint, unless it was a replay.
@@ -99,6 +129,7 @@ class Stopping:
     def _save_or_close(self, step: int) -> None:
         term = self._term
         self.closes = settles(term, step)
-        if self.saved is None and not self.closes:
+        is_wanted = step == term.roster.policy.until or may_save(term, step)
+        if self.saved is None and not self.closes and is_wanted:
             self.saved = step
             term.checkpoint_schedule.insist(step, term.roster.heartbeats, term.port.date())
