@@ -17,6 +17,8 @@ def look_back(job, kind):
     if referee.drifts.happened:
         return
     true_digest, finish = referee.digest_of_state(step), history.halt
+    pieces = referee.digest_of_pieces(step)  # `samestep run` gets these from the job's own edition.
+    vouched = StateCheck(digest_of([("weights", true_digest)]), b"", (), pieces=pieces).whole
     world.note("look back", step)
     for agent in job.agents():
         agent.die()
@@ -25,9 +27,6 @@ def look_back(job, kind):
         job.habits.strays_at = step
         referee.excused.add(Exit.NOT_REPRODUCIBLE)
     referee.excused.add(Exit.STOPPED)
-    vouched = StateCheck(
-        digest_of([("weights", true_digest)]), b"", (), pieces=referee.digest_of_pieces(step)
-    ).whole
     job.policy, referee.ending = replace(job.policy, until=step, until_state=vouched), None
     job.start_agents()
 

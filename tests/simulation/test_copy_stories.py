@@ -78,6 +78,16 @@ def test_a_job_that_a_notice_stops_first_copies_what_the_leaver_holds(begin):
     assert all(holders(job, step, others) == others for step in job.referee.history.retention.kept)
 
 
+def test_a_spare_takes_the_copies_if_every_member_leaves(begin):
+    job = begin(2)
+    job.referee.excused.add(Exit.STOPPED)
+    (first, second), spares = job.agents(), add(job, 1)
+    job.world.run(1)
+    second.member.take_notice(1000)
+    drain(job, first)
+    assert all(holders(job, step, spares) for step in job.referee.history.retention.kept)
+
+
 def test_a_named_checkpoint_outlives_the_loss_of_each_writer_in_turn(begin):
     job = begin(3)
     for agent in job.agents():

@@ -209,7 +209,8 @@ def test_a_rare_story_passes_and_catches_its_planted_bug(story, bug):
 @pytest.mark.parametrize("place", [0, 3], ids=["a writer's own", "one that writers fetch"])
 def test_a_piece_that_flips_at_rest_enters_no_checkpoint(place):
     job = begin(0, 4, at=8, copies=1)
-    job.referee.excused.add(Exit.FAILED)
+    job.referee.excused.update([Exit.FAILED, Exit.NOT_REPRODUCIBLE])
+    job.referee.failure = "a piece of the sharded state"
     job.referee.require_piece = lambda *_: None  # It would object to the flip itself.
     pieces, moved = job.agents()[place].member.context.pieces, PieceSaving.advance
     flipped = []
@@ -222,6 +223,6 @@ def test_a_piece_that_flips_at_rest_enters_no_checkpoint(place):
             moved(saving)
 
     with patch.object(PieceSaving, "advance", flip_then_save):
-        assert job.world.run(120, job.ended)
-    assert "a piece of the sharded state" in job.referee.ending.reason
+        assert job.world.run(120, lambda: job.referee.history.halt)
+    assert "a piece of the sharded state" in job.referee.history.halt.reason
     assert 9 not in job.referee.history.checkpoints

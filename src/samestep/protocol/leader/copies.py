@@ -3,7 +3,8 @@
 Only a fault lowers that number. The job gives up no copy until as many disks that stay have that
 step, or three do, or every member that stays does. So members copy what a leaver holds, and the new
 file of a step that was saved again. A named or `--keep-every` checkpoint, which no later one
-replaces, is also copied back up to three disks after a fault.
+replaces, is also copied back up to three disks after a fault. Spares take copies only if no member
+stays.
 
 Nothing of this is in the ledger. It is worked out anew from the files that the heartbeats list.
 """
@@ -111,12 +112,11 @@ class Copies:
     def _end_orders(self) -> bool:
         """Returns whether any has ended."""
         heard, kept, before = self._roster.heartbeats, self._history.retention.kept, self.orders
-        members = self._members() if before else ()
         self.orders = {}
         for agent, order in before.items():
             known, source = kept.get(order.file[0]), order.source
             is_wanted = known and order.file in known.files and source.id in heard
-            if not is_wanted or agent not in members or order.file in heard[agent].files:
+            if not is_wanted or agent not in heard or order.file in heard[agent].files:
                 continue
             if (failed := heard[agent].uncopied) is None or failed[0] != order:
                 self.orders[agent] = order
@@ -144,8 +144,8 @@ class Copies:
             return
         staying = heard.keys() - self._roster.notices.keys() - set(surplus)
         members = [agent for agent in self._members() if agent in staying]
-        # If no member stays, a spare will become one.
-        most = min(layout.CHECKPOINT_COPIES, len(members) or min(len(staying), 1))
+        takers = members or sorted(x for x in staying if heard[x].job == history.job)
+        most = min(layout.CHECKPOINT_COPIES, len(takers))
         have: dict[File, list[int]] = defaultdict(list)
         for agent, heartbeat in heard.items():
             for file in heartbeat.files:
@@ -155,9 +155,9 @@ class Copies:
             former = {x for file in history.retention.former.get(step, ()) for x in have[file]}
             holders, safe = former.union(sources), len(staying.intersection(sources))
             is_lasting = known.lasting or step in history.named.values()
-            wanted = most if is_lasting else min(most, len(holders))
+            wanted = most if is_lasting and members else min(most, len(holders))
             if sources and safe < wanted:
-                lacking = (agent for agent in members if agent not in sources)
+                lacking = (agent for agent in takers if agent not in sources)
                 targets = sorted(lacking, key=lambda x: x not in former)[: layout.MOST_SHARES]
                 ways = [_Way(x, *source) for x, source in product(targets, sources.items())]
                 yield _Shortage(step, holders, safe, wanted, ways)

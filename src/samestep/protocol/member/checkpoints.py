@@ -70,7 +70,7 @@ class CheckpointWriter:
         if share and step and (placement := context.pieces.placement):
             wanted = share_of_pieces(placement, working, share)
             saved = partial(self._pieces_saved, request)
-            request.pieces = PieceSaving(context, wanted, self._moved, saved)
+            request.pieces = PieceSaving(context, wanted, self._moved, saved, self._heartbeats.fail)
         if share and not self._ask_worker(view, request):
             transfer.give(partial(self._take_state, request))
 

@@ -65,7 +65,7 @@ class Member:
             self._enrolment.hear(message.run)
         else:
             self._directives.receive(message)
-        if isinstance(message, HeartbeatReply) and message.copy and self.context.place is not None:
+        if isinstance(message, HeartbeatReply) and message.copy and self.context.port.disk.job:
             self._copying.obey(message.copy)
 
     def from_peer(self, message: FromPeer, payload: Bytes = NOTHING) -> None:

@@ -16,13 +16,17 @@ from msgspec.structs import replace
 
 from samestep.core.blocks import Block
 from samestep.core.entries import Placement, View
+from samestep.core.errors import Exit
 from samestep.core.messages.blocks import Label
 from samestep.core.reduce.combine import Bytes
 from samestep.core.shards.placement import holders, holders_of
+from samestep.protocol.halt import MustHalt
 from samestep.protocol.layout import checkpoint_sharers, contributors
 from samestep.protocol.member.context import Context
 from samestep.protocol.member.shards import moves
 from samestep.protocol.member.shards.pieces import Held
+
+_CHANGED = "a piece of the sharded state has changed in memory since its update"
 
 
 def share_of_pieces(placement: Placement, view: View, share: tuple[int, int]) -> list[int]:
@@ -41,6 +45,7 @@ class PieceSaving:
         wanted: Sequence[int],
         moved: Callable[[], None],
         then: Callable[[str], None],
+        fail: Callable[[MustHalt], None],
     ) -> None:
         assert context.pieces.placement is not None and context.view is not None
         self.total = len(context.pieces.placement.owners)
@@ -56,7 +61,8 @@ class PieceSaving:
         self._fetching = self._writing = 0
         self._batch = context.pieces.batch(context.view, context.directive.slots)
         self._is_writing_own = False
-        self._moved, self._plan = moved, context.directive.plan
+        self._moved, self._fail, self._plan = moved, fail, context.directive.plan
+        self._is_sole = len(holders_of(context.pieces.placement, 0)) == 1
         self._moved_at, self._is_over = context.port.now(), not wanted
 
     @property
@@ -109,10 +115,13 @@ class PieceSaving:
             for held in pinned:
                 held.readers -= 1
             changed = [(x, now) for x, now in zip(pinned, blocks, strict=False) if x.block != now]
-            for held, now in changed:
+            if changed and self._is_sole:
+                why = f"before step {self._step}: {_CHANGED}, and no other machine has it"
+                self._fail(MustHalt(Exit.NOT_REPRODUCIBLE, f"{why}. Resume on sound machines."))
+            for held, now in () if self._is_sole else changed:
                 held.block = now  # So its next vote differs from the other holders'.
             if changed:
-                self._end("a piece of the sharded state has changed in memory since its update")
+                self._end(_CHANGED)
                 return
             self._is_writing_own &= not pinned
             self._writing, self._moved_at = self._writing - 1, context.port.now()
