@@ -70,10 +70,11 @@ class Copies:
                     ordered.append(way.target)
         return ordered
 
-    def awaited(self) -> set[int]:
+    def awaited(self, *, others_may_come: bool) -> set[int]:
         """The agents with notice that have copies to hand over, and some time left."""
         timely = {x for x, end in self._roster.notices.items() if end > self._port.now()}
-        return timely and {x for each in self._shortages(()) for x in each.holders & timely}
+        shortages = (each for each in self._shortages(()) if each.ways or others_may_come)
+        return timely and {agent for each in shortages for agent in each.holders & timely}
 
     def may_dismiss(self, surplus: set[int]) -> bool:
         """Has the others copy what these members hold. Returns whether the wait is over.
@@ -145,7 +146,7 @@ class Copies:
         staying = heard.keys() - self._roster.notices.keys() - set(surplus)
         members = [agent for agent in self._members() if agent in staying]
         takers = members or sorted(x for x in staying if heard[x].job == history.job)
-        most = min(layout.CHECKPOINT_COPIES, len(takers))
+        most = min(layout.CHECKPOINT_COPIES, max(len(takers), 1))
         have: dict[File, list[int]] = defaultdict(list)
         for agent, heartbeat in heard.items():
             for file in heartbeat.files:

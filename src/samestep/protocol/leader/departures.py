@@ -64,6 +64,11 @@ def outlives_save(term: Term) -> bool:
     return is_pause
 
 
+def delays_halt(term: Term) -> bool:
+    """Whether a stop for a notice waits, since its halt would send the leavers' copies away."""
+    return term.saves_for_notice and bool(term.copies.awaited(others_may_come=False))
+
+
 def needs_one_checkpoint(term: Term, step: int) -> bool:
     """Whether a save that closes at this step can leave out that step's checkpoint.
 
@@ -118,7 +123,7 @@ def release(term: Term, step: int, *, is_short: bool = False) -> None:
 
     `is_short` means that the job waits for machines, so that nobody could take anything over.
     """
-    roster, awaited = term.roster, term.copies.awaited()
+    roster, awaited = term.roster, term.copies.awaited(others_may_come=True)
     for agent in [*roster.notices]:
         if agent in term.members and not (is_short and agent in term.saved_for):
             continue

@@ -238,7 +238,7 @@ class Leader:
             is_stop = halt.exit_order.code is Exit.STOPPED
             if is_stop and departures.outlives_save(self.term):
                 decision = EndOfView("machines left with notice, after a save", planned=True)
-            elif is_stop and self.term.saves_for_notice and self.term.copies.awaited():
+            elif is_stop and departures.delays_halt(self.term):
                 decision = None
             else:
                 acquits = isinstance(halt, suspects.Acquittal)
