@@ -217,3 +217,24 @@ def test_a_new_leader_drops_a_leaver_that_would_not_see_the_steps_end():
         job.ledger.leaders()[0].node.outbid(0)
         assert job.world.run(100, lambda: "new leader" in history.view.reason)
         assert (history.view.start, len(history.view.machines)) == (9, 4)
+
+
+@pytest.mark.parametrize("within_s", [5, 10_000])
+@pytest.mark.parametrize("hangs", [False, True])
+def test_a_save_for_a_notice_ends_with_its_need(within_s, hangs):
+    policy = Policy(4, 2, deadline_s=20, machine_timeout_s=1, pool=True)
+    sizes = {"workers": [2, 2], "steps": 1000, "slots": 10}
+    job = Job(World(0), coordinators=1, policy=policy, compute_s=0.05, **sizes)
+    world, history = job.world, job.referee.history
+    comes_to(job, 6)
+
+    def lose_store(agents):
+        for agent in agents:
+            agent.home.full_until, agent.disk.hung_until = 10**6, 10**6 * hangs
+
+    lose_store(job.agents())
+    leave(job, job.agents()[-1], within_s)
+    assert world.run(4, lambda: "checkpoint" in job.ledger.leaders()[0].leader.waiting_for)
+    world.run(10)
+    lose_store(add(job, 2))
+    comes_to(job, history.cursor + 20)

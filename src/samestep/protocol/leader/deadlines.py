@@ -10,6 +10,9 @@ rank is late only once nothing has moved on its own machine for a deadline.
 If all ranks are at work, or some evaluate, there is no rank to compare with, and a hang looks just
 like slow work. Such ranks get far longer, and the work that their replacement ends is run again.
 One that computes, reads or writes is most likely not hung, but may spin, so it gets longer still.
+
+A machine counts as *hung* once a second worker there has been replaced at one step, or a fourth if
+it keeps at work. Its passes do not count, since their work may be its rank's alone.
 """
 
 from collections import Counter
@@ -23,6 +26,7 @@ from samestep.core.reduce.spec import spell
 LATE_DEADLINES = 3  # A late rank gets one deadline, and then the doubled one.
 SILENT_DEADLINES = 30  # For ranks that lag no other.
 SILENT_MISSES = 5  # So many doubling deadlines are about as long.
+_HUNG_MISSES = 4
 _AT_WORK = 10  # A silent worker gets this many times as long if it keeps at work.
 _STARTING_GRACE_S = 10.0  # Extra time for a new worker to import its modules.
 # Before a run's first step, a rank may be downloading or converting data.
@@ -55,6 +59,11 @@ class Deadlines:
         self.waiting_for = ""
         # By agent, the deadlines that its workers have missed in a row before `join`, at this step.
         self.missed_starts: Counter[int] = Counter()
+        # By agent, the time that was not enough for it: while the step is open, and once others
+        # have ended that step in less.
+        self.hung: dict[int, float] = {}
+        self.outdone: dict[int, float] = {}
+        self._missed_steps: Counter[int] = Counter()
         self._misses = self._stalls = 0
         self._blamed: set[int] = set()
         self._missed_at = 0  # The latest step at which a deadline was missed.
@@ -141,6 +150,7 @@ class Deadlines:
         if late:
             starting = (x for x in heartbeats if x.activity.starting and late & {*x.activity.busy})
             self.missed_starts.update(each.machine.id for each in starting)
+            self._note_hangs(heartbeats, late, policy, 1, deadline_s)
             evict, self._blamed = late & self._blamed, late - self._blamed
             self._misses, self._silence_s = self._misses + 1, 0.0
             return MissedDeadline(
@@ -185,8 +195,21 @@ class Deadlines:
             self.missed_starts.update(
                 {each.machine.id: SILENT_MISSES for each in heartbeats if each.activity.starting}
             )
+        self._note_hangs(heartbeats, {*ranks}, policy, SILENT_MISSES, patience_s)
         reason = f"ranks {spell(ranks)} were silent for {patience_s:.0f} s"
         return MissedDeadline(reason, tuple(ranks), repeat=True)
+
+    def _note_hangs(
+        self, heard: Sequence[Heartbeat], late: set[int], policy: Policy, misses: int, had_s: float
+    ) -> None:
+        self.hung = dict.fromkeys(self.hung, 0.0)  # The step may be long on any machine.
+        for each in heard:
+            agent, activity = each.machine.id, each.activity
+            if late.intersection(activity.busy) - {*each.loop.passing} and not activity.starting:
+                self._missed_steps[agent] += misses
+                is_at_work = activity.quiet_s - activity.worked_s <= policy.deadline_s
+                if self._missed_steps[agent] >= _HUNG_MISSES * (2 if is_at_work else 1):
+                    self.hung[agent] = had_s
 
     def was_missed_at(self, step: int) -> bool:
         return self._missed_at >= step
@@ -205,6 +228,10 @@ class Deadlines:
         self._blameless_s.clear()
         self._excused_s = 0.0
         self._stalls = 0
+        if step >= self._missed_at:
+            self.outdone |= {agent: had_s for agent, had_s in self.hung.items() if took_s < had_s}
+            self.hung.clear()
+            self._missed_steps.clear()
         while self._misses and step >= self._missed_at and took_s < self._deadline_s(policy) / 2:
             self._misses -= 1
 

@@ -9,6 +9,7 @@
     one of too few, or has the last state  when the job has saved, as for a stop
 
 After that save a pool waits for machines, a job with enough spares goes on, and any other halts.
+A pool calls the save off once it is needless, since it would otherwise wait out any outage.
 A machine that has left the view stays while another is fetching from it, until a checkpoint in
 which it has a share is written, and until others have the checkpoints that it keeps. See `copies`.
 
@@ -41,18 +42,24 @@ def review(term: Term) -> None:
     if leaving <= term.saved_for or term.stop_requested:
         roster.going = set(term.saved_for)
         return
-    is_enough = _has_enough_without(term, leaving)
+    is_enough = has_enough_without(term, leaving)
     heard = term.member_heartbeats
-    holding = {each.machine.id for each in heard if each.holds is not None}
-    keeps_state = bool(holding.difference(leaving, term.directive.following))
-    keeps_state = keeps_state and not _goes_back_for_heirs(term)
-    keeps_state = keeps_state and not moves_keeper(term.history, roster.policy, leaving)
-    if not holding and (is_enough or roster.policy.pool):
+    if all(each.holds is None for each in heard) and (is_enough or roster.policy.pool):
         term.saved_for = leaving  # There is nothing to save.
-    elif not (is_enough and keeps_state):
+    elif not (is_enough and _keeps_state(term, leaving)):
         term.stop_requested = term.saves_for_notice = True
     ends = term.directive.step == term.history.limit or any(each.loop.left for each in heard)
     roster.going = set(term.saved_for) if term.stop_requested or ends else leaving
+
+
+def calls_off_save(term: Term) -> bool:
+    """Call only where the view then ends, since it may have been told to close."""
+    leaving = term.roster.notices.keys() & term.members.keys()
+    is_saving = term.roster.policy.pool and term.stop_requested and term.saves_for_notice
+    is_needless = is_saving and has_enough_without(term, leaving) and _keeps_state(term, leaving)
+    if is_needless:
+        term.stop_requested = term.saves_for_notice = False
+    return is_needless
 
 
 def outlives_save(term: Term) -> bool:
@@ -145,10 +152,10 @@ def _is_pause(term: Term, step: int) -> bool:
     if not (term.stop_requested and term.saves_for_notice) or (until is not None and step >= until):
         return False
     leaving = roster.notices.keys() & term.members.keys()
-    return roster.policy.pool or _has_enough_without(term, leaving)
+    return roster.policy.pool or has_enough_without(term, leaving)
 
 
-def _has_enough_without(term: Term, leaving: set[int]) -> bool:
+def has_enough_without(term: Term, leaving: set[int]) -> bool:
     roster, view = term.roster, term.history.view
     term.note_program()
     before, roster.going = roster.going, leaving
@@ -156,6 +163,14 @@ def _has_enough_without(term: Term, leaving: set[int]) -> bool:
     machines = roster.choose_machines(members, term.wanted_machines, resize=False)
     roster.going = before
     return not isinstance(machines, str)
+
+
+def _keeps_state(term: Term, leaving: set[int]) -> bool:
+    """Whether the job could go on from the workers that stay."""
+    holding = {each.machine.id for each in term.member_heartbeats if each.holds is not None}
+    if holding <= leaving.union(term.directive.following) or _goes_back_for_heirs(term):
+        return False
+    return not moves_keeper(term.history, term.roster.policy, leaving)
 
 
 def _goes_back_for_heirs(term: Term) -> bool:

@@ -7,12 +7,14 @@ or in a pool whose run has committed a step. Otherwise the agents are starting o
     It is turned away if its               As soon as
     program, libraries or processor differ it has called `join`, often before it has a place
     program fails, or keeps crashing       its agent gives up on it
+    workers hang in a step                 others have ended that step in less time
     proof has other bits                   that shows, if slots move between the job's ranks
 
 Where slots do not move, a program's results may depend on its rank, so a trial settles the proof.
 So it does if the body failed on the proof's slots, or the same host and folder have served before.
-A pool also turns away an older machine whose workers keep being killed, while another is sound. If
-a second machine then fails in that step, the program is at fault.
+An older machine is turned away if it hangs in a pool. So it is if its workers keep being killed
+while another is sound, in a pool or a job that can do without it. If a second machine then fails in
+that step, the program is at fault.
 No entry of the ledger records any of this. To the job, such a machine is simply lost.
 """
 
@@ -27,6 +29,7 @@ from samestep.core.reduce.work import has_failed, is_of_bits
 from samestep.protocol.agreement import difference
 from samestep.protocol.layout import contributors, ranks_by_place
 from samestep.protocol.leader import suspects
+from samestep.protocol.leader.departures import has_enough_without
 from samestep.protocol.leader.term import Term
 
 # The facts of `Start.environment` that may change the bits of any later step.
@@ -68,6 +71,8 @@ class Newcomers:
         if order := self._orders.get(machine.id):
             self._port.send(machine.id, order)
         elif why := suspects.reason_to_keep_out(self._history, machine):
+            self.turn_away(machine, why)
+        elif why := self._hang(heartbeat):
             self.turn_away(machine, why)
         elif not heartbeat.is_newcomer:
             _remember(self._sound_homes, machine.home, None)
@@ -181,9 +186,20 @@ class Newcomers:
             return "its program ended without calling `samestep.join`"
         return _OTHER_BITS if is_doubted and elders else ""
 
+    def _hang(self, heartbeat: Heartbeat) -> str:
+        agent = heartbeat.machine.id
+        had_s = self._term.deadlines.outdone.pop(agent, None)
+        if had_s is None or agent in self._term.members:
+            return ""
+        self._roster.note_slow([agent])
+        why = f"its workers hang: they had {had_s:g} s for a step that others then ended in less"
+        return why if self._roster.policy.pool or heartbeat.is_newcomer else ""
+
     def _lack_of_memory(self, heartbeat: Heartbeat) -> str:
         failure = heartbeat.failure
-        if not (failure and self._roster.policy.pool and SHORT_OF_MEMORY in failure.reason):
+        if not (failure and SHORT_OF_MEMORY in failure.reason):
+            return ""
+        if not (self._roster.policy.pool or has_enough_without(self._term, {heartbeat.machine.id})):
             return ""
         others = (each for each in self._elders if each.machine != heartbeat.machine)
         is_alone = self._killing_step != self._history.cursor and any(not x.failure for x in others)

@@ -132,6 +132,7 @@ class RollCall:
         wanted, resize = self._term.wanted_machines, self._end.resize
         roster, now, old = self._roster, self._port.now(), self._job_machines
         resize |= self._history.suspects.compares_states and 0 < len(old) < wanted
+        departures.calls_off_save(self._term)
         departures.review(self._term)
         roster.going.difference_update(self._end.late)  # They follow until the step has ended.
         if self._takes_over_step and departures.may_end_step(self._term, self._answers):

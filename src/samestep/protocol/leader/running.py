@@ -419,9 +419,12 @@ class Running:
         """Ends the view within a step if its leavers have no state, or would not see its end."""
         term, cover, step = self._term, self._cover, self._term.directive.step
         departures.review(term)
+        going, elapsed_s = term.roster.going, term.port.now() - self._opened_at
+        is_overdue = self._all_voted and elapsed_s > term.roster.policy.deadline_s
+        if is_overdue and departures.calls_off_save(term):
+            return EndOfView("enough machines came before a save for a notice ended", planned=True)
         if not self._has_leavers(step):
             return None
-        going, elapsed_s = term.roster.going, term.port.now() - self._opened_at
         self._heirs_are_ready = term.prepare_next_view(resize=False)
         if going <= term.saved_for:
             return self._departure()

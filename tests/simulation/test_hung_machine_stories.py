@@ -1,0 +1,97 @@
+"""A fault that stays on one machine costs that machine, and not the job."""
+
+import pytest
+
+from samestep.core.entries import Policy
+from samestep.core.errors import TURNED_AWAY
+
+from .job import Job
+from .test_notice_stories import add, comes_to
+from .test_wait_stories import drop_joins
+from .worker import Worker
+from .world import Violation, World
+
+
+class Unattended(Job):
+    """Nothing starts a machine again that was turned away."""
+
+    def __init__(self, workers, **options):
+        self.turned_away = {}
+        policy = Policy(deadline_s=1, machine_timeout_s=1, self_test=False, **options)
+        sizes = {"workers": workers, "steps": 10_000, "slots": 8}
+        super().__init__(World(0), coordinators=1, policy=policy, compute_s=0.05, **sizes)
+        comes_to(self, 6)
+
+    def left(self, agent, exit_order):
+        if exit_order.reason.startswith(TURNED_AWAY):
+            self.turned_away[agent] = exit_order.reason
+        else:
+            super().left(agent, exit_order)
+
+
+def at_each_step(monkeypatch, fault):
+    begin = Worker._begin
+
+    def faulty(worker, go):
+        begin(worker, go)
+        fault(worker)
+
+    monkeypatch.setattr(Worker, "_begin", faulty)
+
+
+def hang_steps(monkeypatch, agent):
+    at_each_step(monkeypatch, lambda worker: worker.agent is agent and worker.pause(10**6))
+
+
+def has_place(job, agent):
+    return job.world.run(30, lambda: agent.machine in job.referee.history.view.machines)
+
+
+@pytest.mark.parametrize("is_new", [True, False])
+def test_a_pool_turns_away_a_machine_on_which_every_step_hangs(monkeypatch, is_new):
+    job = Unattended([1] * (3 - is_new), machines=4, min_machines=2, pool=True)
+    odd = add(job, 1)[0] if is_new else job.agents()[0]
+    hang_steps(monkeypatch, odd)
+    assert has_place(job, odd)
+    comes_to(job, job.referee.history.cursor + 20)
+    assert [*job.turned_away] == [odd] and "hang" in job.turned_away[odd]
+
+
+@pytest.mark.parametrize("hang", [drop_joins, hang_steps])
+@pytest.mark.parametrize("workers", [1, 2])
+@pytest.mark.parametrize(
+    "size", [{"machines": 4, "min_machines": 2, "pool": True}, {"machines": 2}]
+)
+def test_a_hung_heir_yields_to_a_machine_that_comes_later(monkeypatch, size, workers, hang):
+    job = Unattended([workers, 1], **size)
+    [odd] = add(job, 1)
+    hang(monkeypatch, odd)
+    job.agents()[1].die()
+    assert has_place(job, odd)
+    add(job, 1)
+    comes_to(job, job.referee.history.cursor + 20)
+    assert job.turned_away.keys() <= {odd}
+
+
+def test_no_machine_is_turned_away_for_a_step_that_is_long_on_any(monkeypatch):
+    job = Unattended([2] * 3, machines=3, min_machines=2, pool=True)
+    at_each_step(monkeypatch, lambda x: (x.step, x.go.assignment.rank) == (8, 1) and x.pause(20))
+    comes_to(job, 30)
+    assert not job.turned_away and len(job.referee.history.view.machines) == 3
+
+
+@pytest.mark.parametrize("size", [{"machines": 3}, {"machines": 4, "min_machines": 2}])
+def test_a_job_that_can_do_without_it_turns_away_a_machine_that_lacks_memory(monkeypatch, size):
+    job = Unattended([1] * 4, **size)
+    odd = next(each for each in job.agents() if each.member.context.place == 1)
+    at_each_step(monkeypatch, lambda x: x.agent is odd and x.step >= 8 and x.crash())
+    comes_to(job, 20)
+    assert [*job.turned_away] == [odd] and "memory" in job.turned_away[odd]
+
+
+def test_a_step_that_lacks_memory_on_the_spare_too_fails_the_job(monkeypatch):
+    job = Unattended([1] * 5, machines=3)
+    at_each_step(monkeypatch, lambda x: (x.step, x.go.assignment.rank) == (8, 1) and x.crash())
+    with pytest.raises(Violation, match="the job failed: rank 1 was killed at step 8"):
+        job.world.run(300)
+    assert len(job.turned_away) == 1
