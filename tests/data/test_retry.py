@@ -3,6 +3,7 @@
 import errno
 import os
 import re
+import signal
 from contextlib import closing
 from pathlib import Path
 
@@ -13,7 +14,7 @@ import pytest
 
 from samestep.core.errors import DataError
 from samestep.core.order.order import Order
-from samestep.data import ranges
+from samestep.data import ranges, retry
 from samestep.data.feed import Feed
 from samestep.data.manifest import Manifest
 from samestep.data.reader import Reader
@@ -149,3 +150,46 @@ def test_a_job_outlasts_a_brief_outage_and_stops_for_a_lasting_one(shell):
     assert f"sum {IDS.sum()}" in brief.out
     lasting = shell.run("run", "--workers", 2, "--dir", "lasting", "job.py", 0.1, "inf", code=1)
     assert re.search(r"DataError: .*a\.txt: Input/output error", lasting.err.splitlines()[-2])
+
+
+POOL_JOB = """
+import os, samestep
+from samestep.system import patience
+
+patience.PATIENCE_S, state = 0.1, {"sum": 0}
+with samestep.join("corpus.json", seed=1, global_batch=2, slots=2, state=state) as job:
+    for step, total in job.map_reduce(lambda part: {"sum": sum(map(int, part.records))}):
+        state["sum"] += int(total["sum"])
+        if step.number == 3 and not os.path.exists("away"):
+            os.mkdir("away")
+            for name in "corpus", "corpus.json":
+                os.rename(name, f"away/{name}")
+print("sum", state["sum"])
+"""
+
+
+@pytest.mark.slow
+def test_a_pool_waits_for_its_corpus_and_so_does_a_workers_successor(shell, corpus, indexed):
+    for number in range(80):
+        (corpus / f"{number}.txt").write_text(f"{number}\n")
+    indexed()
+    (shell.folder / "job.py").write_text(POOL_JOB)
+    job = shell.start("run", "--pool", "1-1", "--dir", "run", "--checkpoint-dir", "all", "job.py")
+
+    def waits(times):
+        shell.until(lambda: job.err.count("the pool waits") >= times or job.process.poll())
+        assert job.process.poll() is None, job.err
+
+    waits(1)
+    os.kill(shell.status_when(lambda now: now.workers).workers[0].pid, signal.SIGKILL)
+    waits(2)
+    for name in "corpus", "corpus.json":
+        (shell.folder / "away" / name).rename(shell.folder / name)
+    assert f"sum {sum(range(80))}" in job.ends_with(0).out
+
+
+def test_a_pool_does_not_wait_for_a_path_that_may_be_wrong(tmp_path, clock, monkeypatch):
+    monkeypatch.setenv(retry.POOL_VARIABLE, retry.SERVED)
+    with pytest.raises(DataError):
+        Manifest.load(tmp_path / "optional.json")
+    assert clock.now == 0

@@ -132,3 +132,27 @@ def test_a_job_of_fixed_size_waits_for_a_machine_that_fits(make, fault_free):
     assert "another version" in job.waits_for("1 more of 3").turned_away[0][1]
     job.script = script
     assert job.start(name).result() == fault_free(job)
+
+
+SHORT_ON_ONE = """
+import os, samestep
+
+def count(part):
+    if part.step == 5 and part.slot == 2 and not os.path.islink("short"):
+        os.symlink(str(os.getppid()), "short")
+    if os.path.islink("short") and os.readlink("short") == str(os.getppid()):
+        os.kill(os.getpid(), 9)
+    return {"records": len(part.ids)}
+
+data, state = samestep.Manifest.from_counts([30]), {"records": 0}
+with samestep.join(data, seed=1, global_batch=3, state=state) as job:
+    for step, total in job.map_reduce(count):
+        state["records"] += int(total["records"])
+print("records", state["records"])
+"""
+
+
+def test_run_goes_on_with_its_spare_when_a_machine_lacks_memory(shell):
+    (shell.folder / "job.py").write_text(SHORT_ON_ONE)
+    job = shell.run("run", "--machines", 3, "--spares", 1, "--dir", "run", "job.py")
+    assert "too little memory" in job.err and "records 30" in job.out

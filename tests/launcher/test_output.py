@@ -158,3 +158,28 @@ def test_a_report_that_nobody_reads_does_not_hide_the_jobs_end(shell):
     shell.run("stop", "--dir", "run")
     os.close(outlet)
     job.ends_with(75)
+
+
+CHATTY = """
+import samestep
+data, state = samestep.Manifest.from_counts([10**6]), {"steps": 0}
+with samestep.join(data, seed=1, global_batch=2, state=state) as job:
+    for step, _ in job.map_reduce(lambda part: {}):
+        state["steps"] += 1
+        if job.rank == 0 and step.number == 5:
+            print(*range(100_000), sep="\\n")
+"""
+
+
+@slow
+def test_output_that_nobody_reads_is_kept_for_its_reader_while_the_job_goes_on(shell):
+    (shell.folder / "job.py").write_text(CHATTY)
+    outlet, inlet = full_pipe()
+    job = shell.start(*RUN, "--workers", 2, "--deadline", 2, "job.py", stdout=inlet)
+    os.close(inlet)
+    shell.status_when(lambda now: now.committed_steps > 10)
+    os.set_blocking(outlet, True)
+    with open(outlet, "rb") as reader:
+        assert all(b"[rank 0] %d\n" % number in reader for number in range(100_000))
+        shell.run("stop", "--dir", "run")
+        job.ends_with(75)

@@ -10,8 +10,8 @@ import threading
 import time
 from collections.abc import Callable
 
+from samestep.agent.outlet import Outlet
 from samestep.system.log_files import LogFiles
-from samestep.system.streams import write_or_drop
 
 _READ_BYTES = 1 << 16
 # An unfinished line waits this long for its end, so that the lines of two ranks do not mix. Then
@@ -24,6 +24,7 @@ _LINE_START = re.compile(rb"(?<=[\r\n])(?=[^\r\n])|(?<=\n)(?=\n)")
 class Relay(threading.Thread):
     """Copies one stream of one process. It is a thread, since writing blocks if nobody reads."""
 
+    outlet = Outlet()
     _lock = threading.Lock()
     _unfinished: "Relay | None" = None  # The relay whose line has been shown in part.
 
@@ -63,10 +64,10 @@ class Relay(threading.Thread):
         with self._lock:
             if Relay._unfinished not in (None, self):
                 Relay._unfinished._end_line()
-            write_or_drop(self._target, _LINE_START.sub(label, self._last + text)[1:])
+            self.outlet.write(self._target, _LINE_START.sub(label, self._last + text)[1:])
             self._last = text[-1:]
             Relay._unfinished = None if self._last == b"\n" else self
 
     def _end_line(self) -> None:
-        write_or_drop(self._target, b"\n")
+        self.outlet.write(self._target, b"\n")
         self._last, Relay._unfinished = b"\n", None

@@ -11,11 +11,13 @@ from functools import partial
 from typing import NamedTuple
 
 from samestep.agent.farewell import Farewell
+from samestep.agent.output import Relay
 from samestep.agent.process import Process, Template, WorkerProcess
 from samestep.agent.worker_link import WorkerLink
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import ExitOrder
 from samestep.core.messages.workers import Crashing, Ending, FromWorker, ToWorker
+from samestep.data import retry
 from samestep.device import visible
 from samestep.protocol.member.member import Member
 from samestep.storage.sources import inherited_log
@@ -80,8 +82,10 @@ class WorkerProcesses:
         process.on_exit = partial(self._exited, local_rank)
         places = {"RANK": rank, "LOCAL_RANK": local_rank, "WORLD_SIZE": world_size}
         gpus = visible.variables_for(local_rank, self._count)
+        standing = retry.NEW if self._member.heartbeats.is_newcomer else retry.SERVED
+        pool = {retry.POOL_VARIABLE: standing} if self._member.context.policy.pool else {}
         process.begin(
-            {name: str(value) for name, value in places.items()} | gpus,
+            {name: str(value) for name, value in places.items()} | gpus | pool,
             lambda pid: confine(pid, local_rank, self._count, threads=self._threads),
         )
 
@@ -113,6 +117,7 @@ class WorkerProcesses:
 
     def tend(self) -> None:
         """Call now and then, so that a template is ready before a worker needs replacing."""
+        Relay.outlet.patience_s = self._member.context.policy.deadline_s
         self._reap_orphans()
         self._see_off()
         if self._template.exited.done() and time.monotonic() - self._spawned_at > _RETRY_S:
@@ -135,6 +140,8 @@ class WorkerProcesses:
             await child.exited
             for relay in child.relays:
                 relay.join(1.0)
+        if exit_order.code is not Exit.INTERRUPTED:
+            Relay.outlet.catch_up()
 
     def _send_away(self, local_rank: int, worker: _Worker, order: ExitOrder) -> None:
         context = self._member.context

@@ -26,6 +26,7 @@ from samestep.core.order.steps import cut_starts
 from samestep.data.manifest import Manifest, Source
 from samestep.data.read_thread import ReadThread
 from samestep.data.reader import Reader
+from samestep.data.retry import of_the_job
 
 STRETCH_IDS = 16384
 STRETCH_RECORDS, STRETCH_BYTES = 2048, 512 << 10
@@ -104,7 +105,7 @@ class Feed:
             if (span := self._span(step, slot, slots)) is None:
                 ids = self._order.slot_ids(step, slot, slots)
                 lanes = self._order.lanes_read(step, len(ids) * max(among, 1)) if len(ids) else 1
-                return self.reader.decode(ids, self.reader.fetch(ids, lanes), step)
+                return self.reader.decode(ids, self._fetch(ids, lanes), step)
             if self._now.stored is None and len(self._now.steps) > 1:
                 self._now = self._plan(step, 1)  # The program is waiting, so read this step alone.
                 return self.records(step, slot, slots)
@@ -119,7 +120,7 @@ class Feed:
             # The error may have gone away, or may concern another step or slot of the stretch. So
             # this slot is read again by itself.
             except DataError:
-                stored = self.reader.fetch(ids, self._lanes(self._now))
+                stored = self._fetch(ids, self._lanes(self._now))
             return self.reader.decode(ids, stored, step)
 
     def sources(self, step: int, slot: int, slots: int) -> NDArray[np.str_]:
@@ -137,6 +138,10 @@ class Feed:
         is_idle = thread is None or thread.close()
         if "reader" in vars(self) and is_idle:
             self.reader.close()
+
+    def _fetch(self, ids: Ids, lanes: int) -> Sequence[Any]:
+        with of_the_job():
+            return self.reader.fetch(ids, lanes)
 
     def _span(self, step: int, slot: int, slots: int) -> slice | None:
         """Where the slot lies in the current stretch, or None if `expect` did not announce it."""

@@ -16,6 +16,7 @@ import msgspec
 from samestep.core.errors import UsageError
 from samestep.core.order.steps import whole_number
 from samestep.data.manifest import Manifest, Source, StrPath
+from samestep.data.retry import of_the_job
 
 MAX_PHASES = 100
 PhaseList = Sequence[tuple[int, Manifest | StrPath]]
@@ -61,7 +62,8 @@ class Phases(Manifest):
 
 
 def as_manifest(given: Manifest | StrPath) -> Manifest:
-    return given if isinstance(given, Manifest) else Manifest.load(given)
+    with of_the_job():
+        return given if isinstance(given, Manifest) else Manifest.load(given)
 
 
 def as_phases(given: Manifest | StrPath | PhaseList) -> Phases:

@@ -106,15 +106,22 @@ class _WholeJob(Supervisor):
         super().meet_leader(first)
 
     def turned_away(self, agent: Service) -> None:
-        """The next status says whether it computes wrongly. If so, another takes its place."""
+        """The next status says whether it computes wrongly. If so, another takes its place.
+
+        Otherwise the run goes on only if it can do without one.
+        """
         agent.unexplained = UNWELCOME
 
     def restart(self, service: Service, code: int) -> None:
         if code != UNWELCOME or service.role != "agent":
             return super().restart(service, code)
-        homes = (each.home for each in self.client.report.status.suspects if each.kept_out)
+        status = self.client.report.status
+        homes = (each.home for each in status.suspects if each.kept_out)
         if not any(home.endswith(f"/{service}") for home in homes):
-            return super().turned_away(service)
+            least = self.commands.options.policy(self.commands.machines).min_machines
+            if len(status.agents) < (least or status.wanted_machines) and status.state != "running":
+                return super().turned_away(service)
+            self._spares -= 1  # Another on this host might fare the same, for ever.
         self._kept_out.add(self.agents.pop(service.number).number)
 
     def ensure_agents(self, machines: int) -> None:

@@ -12,11 +12,11 @@ OTHER_VERSION_S = 10.0
 """Or after this, if it finds another release's coordinators, which may be about to exit."""
 
 
-def tries() -> Iterator[int]:
+def tries(*, for_ever: bool = False) -> Iterator[int]:
     """Counts the tries from 0, with growing pauses between them, until the time is up."""
     give_up, pause_s, count = time.monotonic() + PATIENCE_S, FIRST_PAUSE_S, 0
     yield count
-    while time.monotonic() < give_up:
+    while for_ever or time.monotonic() < give_up:
         time.sleep(pause_s)
         pause_s, count = min(2 * pause_s, LONGEST_PAUSE_S), count + 1
         yield count

@@ -70,9 +70,7 @@ class Newcomers:
         machine, start = heartbeat.machine, heartbeat.start
         if order := self._orders.get(machine.id):
             self._port.send(machine.id, order)
-        elif why := suspects.reason_to_keep_out(self._history, machine):
-            self.turn_away(machine, why)
-        elif why := self._hang(heartbeat):
+        elif why := suspects.reason_to_keep_out(self._history, machine) or self._hang(heartbeat):
             self.turn_away(machine, why)
         elif not heartbeat.is_newcomer:
             _remember(self._sound_homes, machine.home, None)
