@@ -8,6 +8,6 @@
 
 **Fix.** `Belongings` mirrors such objects after each pass, as carried data, and a new process copies them back.
 
-**Test.** `test_the_scores_of_adalora_survive_a_resume` in tests/trainer.
+**Test.** `test_the_scores_of_adalora_and_a_collators_setting_survive_a_resume` in tests/trainer.
 
 **Cost.** Once such data has changed, each new worker sends the job back to a checkpoint.

@@ -8,6 +8,6 @@
 
 **Fix.** `Belongings` mirrors such objects after each pass, as carried data, and a new process copies them back.
 
-**Test.** tests/trainer/test_trainer_meddling.py, with `config`. That changes a model's config, which is mirrored in the same way.
+**Test.** `test_the_scores_of_adalora_and_a_collators_setting_survive_a_resume` in tests/trainer.
 
 **Cost.** Once such data has changed, each new worker sends the job back to a checkpoint.

@@ -43,8 +43,6 @@ class Stream(torch.utils.data.IterableDataset):
 
 
 def collate(rows):
-    if "unlabelled" in WAYS and trainer.state.global_step == 3:
-        rows = [each | {"labels": torch.full([6], -100)} for each in rows]
     return {x: torch.stack([y[x][: tokenizer.model_max_length] for y in rows]) for x in rows[0]}
 
 
@@ -164,6 +162,11 @@ class Trainer(*[TrainerMixin] * ("stock" not in WAYS), transformers.Trainer):
         if "recall" in WAYS and not self.is_in_train:
             self.log({"recall": 0.25})
         return (loss, outputs) if return_outputs else loss
+
+    def _prepare_inputs(self, inputs):
+        if "unlabelled" in WAYS and self.state.global_step == 3:
+            inputs["labels"].fill_(-100)
+        return super()._prepare_inputs(inputs)
 
     def log_ids(self, mean):
         """It comes with the next loss."""

@@ -166,12 +166,13 @@ def test_a_logger_that_keeps_rows_in_memory_gets_them_again_after_a_kill(shell):
 
 
 ADALORA = """
-import peft, torch, transformers
+import peft, tokenizers, torch, transformers
 from samestep.transformers import TrainerMixin
 
 class Allocates(transformers.TrainerCallback):
     def on_optimizer_step(self, args, state, control, model, **_):
         model.base_model.update_and_allocate(state.global_step)
+        masks.mlm_probability = 0.5 + state.global_step / 20
 
 class Trainer(TrainerMixin, transformers.Trainer):
     pass
@@ -184,13 +185,16 @@ lora = peft.AdaLoraConfig(init_r=4, target_r=2, tinit=1, tfinal=1, total_step=12
 model = peft.get_peft_model(transformers.LlamaForCausalLM(config), lora)
 data = [dict.fromkeys(["input_ids", "labels"], list(range(n, n + 8))) for n in range(16)]
 args = transformers.TrainingArguments(max_steps=8, learning_rate=0.1, save_strategy="no")
-Trainer(model, args, train_dataset=data, slots=2, callbacks=[Allocates]).train()
+words = tokenizers.Tokenizer(tokenizers.models.WordLevel({"p": 0, "m": 1}, unk_token="p"))
+tokenizer = transformers.TokenizersBackend(tokenizer_object=words, pad_token="p", mask_token="m")
+masks = transformers.DataCollatorForLanguageModeling(tokenizer)
+Trainer(model, args, masks, data, slots=2, callbacks=[Allocates]).train()
 print("kept", [x.sum().item() for x in model.base_model.rankallocator.exp_avg_ipt.values()])
 """
 
 
 @pytest.mark.skipif(not find_spec("peft"), reason="it needs PEFT")
-def test_the_scores_of_adalora_survive_a_resume(shell):
+def test_the_scores_of_adalora_and_a_collators_setting_survive_a_resume(shell):
     (shell.folder / "train.py").write_text(ADALORA)
     run(shell, "--until", 5, code=75)
     assert kept(run(shell)) == kept(run(shell, folder="alone")) != "[]"

@@ -72,7 +72,7 @@ def test_an_unbroken_job_ends_as_the_stock_trainer_does(shell, ways):
     assert outcome(shell.folder) == expected()
 
 
-@pytest.mark.parametrize("ways", ["", "prunes"])
+@pytest.mark.parametrize("ways", ["stream", "prunes"])
 def test_a_kill_during_a_save_leaves_no_folder_missing_and_no_draft(shell, ways):
     expected = start_stock(shell, ways)
     for step in 4, 8:
