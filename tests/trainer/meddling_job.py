@@ -43,7 +43,8 @@ class Stream(torch.utils.data.IterableDataset):
 
 
 def collate(rows):
-    return {x: torch.stack([y[x][: tokenizer.model_max_length] for y in rows]) for x in rows[0]}
+    length = len(tokenizer(["w"] * 6, is_split_into_words=True, truncation=True).input_ids)
+    return {x: torch.stack([y[x][:length] for y in rows]) for x in rows[0]}
 
 
 class Model(torch.nn.Embedding):
