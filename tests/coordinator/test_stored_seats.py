@@ -100,3 +100,20 @@ def test_a_lease_passes_to_the_next_set_and_shuts_the_first_out(tmp_path, monkey
     assert tenants(tmp_path) == ["a", "b", "d"]
     with pytest.raises(UsageError, match="whose coordinators are a,b,d"):
         Tenancy(tmp_path, "abc").hold()
+
+
+@pytest.mark.parametrize(("line", "vouches"), [(7, True), (8, False)])
+def test_a_note_of_the_last_release_counts_only_in_its_ledgers_own_line(tmp_path, line, vouches):
+    address = f"upgraded-{os.getpid()}:1"
+
+    def moved(line):
+        return Seats.of(["a:1", "b:1", "c:1"]).replacing("c:1", address, line=line, length=3)
+
+    def guard(line):
+        return RollbackGuard(address, moved(line), tmp_path, bytes(16), 1, Position(1, 5), moved(7))
+
+    with closing(guard(0)) as old:  # Its notes named no line.
+        old.write(1, Position(1, 5))
+    with closing(guard(line)) as new:
+        remove_note(address)
+        assert new.vouches == vouches

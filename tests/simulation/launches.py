@@ -3,8 +3,8 @@
 Hosts keep their disks, and one at a time may come back with an old or an empty one. The launchers
 choose their seats as the real ones do. There is no shared folder, so nothing may ever be lost.
 
-It has no agents, whose folders refuse a new job on three empty first hosts. So a rare seed that
-draws such a launch fails at entry 0.
+A few seeds in a thousand draw first hosts that have no sign of the last commits: three empty disks,
+or a majority of an earlier set's ledgers. Those fail, as docs/cluster.md says such a launch may.
 """
 
 from samestep.core.messages.status import CoordinatorStatus, Presence

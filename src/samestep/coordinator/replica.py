@@ -292,7 +292,7 @@ class _Disk:
         position = ledger.outline.position
         try:
             self._guard = RollbackGuard(
-                address, seats, folder, ledger.database_id, ledger.promised, position
+                address, seats, folder, ledger.database_id, ledger.promised, position, ledger.seats
             )
         except OSError as error:
             ledger.close()

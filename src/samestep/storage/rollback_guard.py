@@ -14,6 +14,7 @@ from contextlib import suppress
 from pathlib import Path
 from urllib.parse import quote
 
+from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
 from samestep.core.seats import Seats
@@ -68,6 +69,7 @@ class RollbackGuard:
         database_id: bytes,
         promised: int,
         position: Position,
+        stored: Seats | None = None,
     ) -> None:
         """Compares the note with what the disk holds.
 
@@ -82,11 +84,15 @@ class RollbackGuard:
         if not _make_folder():
             log.warning("%s is another user's, so each restart counts as a reboot", path.parent)
             return
+        names = [seats]
+        # A note of 0.5.0 names no line. It was made in that of the set which the ledger has stored.
+        if stored and not seats.epoch and (stored.epoch, stored.line) == (0, seats.line):
+            names.append(replace(seats, line=0))
         with suppress(FileNotFoundError, struct.error):
             company, noted_id, noted_promise, *noted = _NOTE.unpack_from(path.read_bytes())
             self.vouches = (
                 noted_id == database_id
-                and any(company == company_of(seats, each) for each in seats.tenure(address))
+                and company in (company_of(x, at) for x in names for at in seats.tenure(address))
                 and promised >= noted_promise
                 and position >= Position(*noted)
             )
