@@ -104,13 +104,13 @@ def test_a_lease_passes_to_the_next_set_and_shuts_the_first_out(tmp_path, monkey
 
 @pytest.mark.parametrize(("line", "vouches"), [(7, True), (8, False)])
 def test_a_note_of_the_last_release_counts_only_in_its_ledgers_own_line(tmp_path, line, vouches):
-    address = f"upgraded-{os.getpid()}:1"
+    address, database = f"upgraded-{os.getpid()}:1", os.urandom(16)
 
     def moved(line):
         return Seats.of(["a:1", "b:1", "c:1"]).replacing("c:1", address, line=line, length=3)
 
     def guard(line):
-        return RollbackGuard(address, moved(line), tmp_path, bytes(16), 1, Position(1, 5), moved(7))
+        return RollbackGuard(address, moved(line), tmp_path, database, 1, Position(1, 5), moved(7))
 
     with closing(guard(0)) as old:  # Its notes named no line.
         old.write(1, Position(1, 5))
