@@ -773,8 +773,10 @@ def test_the_job_is_told_whether_the_step_function_reads_what_a_pass_changes(
 def test_what_a_replaced_worker_saves_does_not_pass_for_whole(program):
     whole = program.write(*RANKS).run()
     late = program.run(whole, 2, saved=[], rank=1)
-    mended = program.run(whole, 3, saved=[whole.data[3], late.data[3]], rank=1)
-    assert (mended.seen[3], mended.carried.lost) == (late.seen[3], {})
+    # It is a keeper, so the job replaces it in that way only if the user has accepted the loss.
+    assert program.run(rank=1).carried.kept.keys() == {"k", "rows"}
+    beside = program.run(whole, 3, saved=[whole.data[3], late.data[3]], rank=1)
+    assert (beside.seen[3], beside.carried.lost) == (["(2, [12, 13])"], {})
     alone = program.run(whole, 3, saved=[None, late.data[3]], rank=1)
     assert alone.carried.lost == {"k": 2, "rows": 2}
 
