@@ -1,5 +1,7 @@
 """A trace that has kept a value which has changed since is refused, at its next call."""
 
+from itertools import count
+
 import pytest
 
 from samestep.core.errors import UsageError
@@ -53,3 +55,21 @@ def test_a_function_that_is_made_in_each_step_may_read_anything():
         return lambda x: kept.append(jax.jit(lambda: x + state["w"])) or kept[-1]()
 
     assert list(steps(make)) == [[2, 2], [3, 3], [4, 4]]
+
+
+def test_what_a_function_does_not_read_costs_one_trace_and_hides_no_other_change():
+    state, traces = {"w": jnp.ones(2), "rate": 1.0}, count()
+
+    @jax.jit
+    def scaled(x):
+        next(traces)
+        return x * state["rate"]
+
+    for _ in range(9):
+        forget_history()
+        state["w"] = scaled(state["w"]) + 1
+    assert next(traces) == 2
+    state["rate"] = 0.5
+    forget_history()
+    with pytest.raises(UsageError, match="JAX traced 'scaled'"):
+        scaled(state["w"])

@@ -8,23 +8,40 @@ another result. See journal/bugs/jit-keeps-the-first-state.md.
 
 import sys
 from collections.abc import Callable, Iterator
-from functools import partial
+from dataclasses import dataclass, field
+from functools import cache, partial
 from inspect import unwrap
+from itertools import zip_longest
 from typing import Any
 from weakref import WeakKeyDictionary, ref
 
 import numpy as np
 
-from samestep.core.entries import digest_of
 from samestep.core.errors import UsageError
-from samestep.state.digest import array_digest
+from samestep.state.digest import LONGEST_PERIOD, array_digest
 from samestep.state.jax import values as jax
 from samestep.state.tree import CONTAINERS, raw_bytes
 from samestep.worker.function_digests import Walk
 
 _SAMPLE = 256  # Elements.
-# For each trace of the program's own code: its function, and a digest of what that could reach.
-_traces: WeakKeyDictionary[Any, tuple[ref[Any], int]] = WeakKeyDictionary()
+
+
+@dataclass
+class _Trace:
+    function: ref[Any]
+    reach: list[object]  # The values that the function could reach, when it last gave this trace.
+    # The places in that list whose change has made no difference. They count only now and then.
+    unread: set[int] = field(default_factory=set)
+    age: int = 0  # In steps.
+
+    def changes(self, reach: list[object]) -> set[int]:
+        return {at for at, (old, new) in enumerate(zip_longest(self.reach, reach)) if old != new}
+
+    def is_in_doubt(self, reach: list[object]) -> bool:
+        return not self.changes(reach) <= (self.unread if self.age < LONGEST_PERIOD else set())
+
+
+_traces: WeakKeyDictionary[Any, _Trace] = WeakKeyDictionary()  # Those of the program's own code.
 
 
 def trace(cached: Callable[..., Any], function: Any, /, *rest: Any, **named: Any) -> Any:
@@ -32,7 +49,8 @@ def trace(cached: Callable[..., Any], function: Any, /, *rest: Any, **named: Any
     kept = cached(function, *rest, **named)
     if (now := _reach_of(function)) is None:
         return kept
-    if _traces.get(kept[0], (None, now))[1] != now:
+    known = _traces.setdefault(kept[0], _Trace(ref(function), now))
+    if known.is_in_doubt(now):
         fresh = cached(partial(function), *rest, **named)
         if list(_contents(fresh[0])) != list(_contents(kept[0])):
             name = getattr(unwrap(function), "__name__", type(function).__name__)
@@ -41,34 +59,35 @@ def trace(cached: Callable[..., Any], function: Any, /, *rest: Any, **named: Any
                 "the old value, which a new worker would not have. Pass the value as an argument"
             )
         now = _reach_of(function) or now  # Tracing may count its calls.
-    _traces[kept[0]] = ref(function), now
+        _traces[kept[0]] = _Trace(known.function, now, known.changes(now))
     return kept
 
 
 def review() -> None:
     """Call before each step. If any trace is in doubt, each function's next call asks `trace`."""
-    for function, then in set(_traces.copy().values()):
-        if _reach_of(function()) not in (None, then):
-            pjit = sys.modules["jax._src.pjit"]
-            pjit._infer_params_cached.cache_clear()
-            pjit._cpp_pjit_cache_fun_only.clear_all()
-            return
+    reach_of, is_in_doubt = cache(_reach_of), False
+    for each in _traces.copy().values():
+        each.age += 1
+        is_in_doubt |= each.is_in_doubt(reach_of(each.function()) or each.reach)
+    if is_in_doubt:
+        pjit = sys.modules["jax._src.pjit"]
+        pjit._infer_params_cached.cache_clear()
+        pjit._cpp_pjit_cache_fun_only.clear_all()
 
 
-def _reach_of(function: Any) -> int | None:
+def _reach_of(function: Any) -> list[object] | None:
     """None if it reaches none of the program's code."""
     walk = _TreeWalk()
     walk.names.add("__wrapped__")
     walk.visit(function, 0)
-    return digest_of(walk.found) if walk.spelled or walk.variables else None
+    return walk.found if walk.spelled or walk.variables else None
 
 
 class _TreeWalk(Walk):
     def _inside(self, value: Any) -> Iterator[Any]:
         if jax.is_array(value):
-            yield id(value)
-            if isinstance(value.dtype, np.dtype) and not value.is_deleted():
-                yield np.asarray(value).flat[:_SAMPLE].tobytes()
+            is_plain = isinstance(value.dtype, np.dtype) and not value.is_deleted()
+            yield hash((id(value), is_plain and np.asarray(value).flat[:_SAMPLE].tobytes()))
         elif jax.nnx_of(value):
             yield from (array for _, arrays in jax.nnx_arrays(value) for array in arrays)
         else:
