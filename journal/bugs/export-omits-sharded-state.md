@@ -1,17 +1,11 @@
-# `export` with no `--key` leaves out all sharded state, and says nothing.
+# `export` left out all sharded state, and exited 0
 
-**Open.** An independent test of the operator's tools found it in 0.5.0. No fix has been tried.
+**Found by** an independent test of the operator's tools.
 
-Class: lesser. Takes: plain use. Promise: 86; docs/checkpoints.md: "Without `--key` it has every array". Repeats: 3 of 3.
+**Cause.** It read only the snapshot, and never the checkpoint's pieces.
 
-Trigger: `samestep export RUN -o FILE` of a job with a `Sharded`.
+**Fix.** Without `--key` it adds what `load_sharded` gives for the same step. The `--key` of a sharded optimizer is refused.
 
-Expected: the pieces' arrays, or a remark that they are left out.
+**Test.** `test_sharded_state` in `tests/postmortem/test_whole_exports.py`.
 
-Came: "wrote 1 arrays", exit 0. The file has only the weights.
-
-Cause (read): `postmortem/export.py` uses `read_snapshot`, and never looks at `listing.pieces`.
-
-Control: in the check, `load_sharded` finds both arrays in that checkpoint.
-
-Its script is in [`checks.patch`](../unfinished/checks.patch). It has no expected failure in `tests/` yet.
+**Cost.** A whole export needs memory and disk for the sharded state too.

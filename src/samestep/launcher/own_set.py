@@ -85,7 +85,7 @@ def _find_set(
         if why := other_job.by_history(shared, commands.launch):
             raise UsageError(why)
         how = f". To go on, give `samestep resume --checkpoint-dir {shared}`"
-        return RunResult(halt.code, f"the job has ended: {halt.reason}{how * bool(halt.code)}")
+        return RunResult(halt.code, f"the job has ended: {halt.reason}{how}")
     if sign and sign.protocol != handshake.PROTOCOL and not (is_resumed and watch.is_vacant):
         raise UsageError(
             f"the pool runs another version of samestep: its protocol is {sign.protocol}, not "

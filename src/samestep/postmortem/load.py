@@ -49,8 +49,8 @@ def load_state(
             file=sys.stderr,
         )
     values = decode(snapshot, keys)
-    if emptied := [key for key, value in values.items() if _lacks_entries(value)]:
-        store, file = _find(run, step)
+    if emptied := [key for key, value in values.items() if lacks_entries(value)]:
+        store, file = find_checkpoint(run, step)
         if store.open(*file).listing.pieces:
             print(
                 f"samestep: {emptied} come without the state that the job had sharded. Read that "
@@ -60,7 +60,7 @@ def load_state(
     return values
 
 
-def _lacks_entries(value: Any) -> bool:
+def lacks_entries(value: Any) -> bool:
     """Whether it is a torch optimizer's `state_dict`, with no state for some parameter."""
     match value:
         case {"state": {**state}, "param_groups": [{"params": _}, *_] as groups}:
@@ -72,7 +72,7 @@ def read_snapshot(
     run: str | os.PathLike[str], step: int | str | None, keys: Sequence[Any] | None
 ) -> Bytes:
     """With `keys`, the other keys' bytes are left unset, and take no memory."""
-    store, file = _find(run, step)
+    store, file = find_checkpoint(run, step)
     if keys is None:
         return store.load(*file, new_bytes)
     reader = store.open(*file)
@@ -90,7 +90,7 @@ def load_sharded(
     The arguments are as in `load_state`. State with an element for each weight has the tensor's
     shape. Any other is a list, with an array for each piece.
     """
-    store, file = _find(run, step)
+    store, file = find_checkpoint(run, step)
     if not (reader := store.open(*file)).listing.pieces:
         raise DataError(f"the checkpoint of step {file[0]} in {run} holds no sharded state")
     found = piece_file.joined(reader.pieces(), names, sharded_axes(reader.header_only()))
@@ -99,7 +99,9 @@ def load_sharded(
     return found
 
 
-def _find(run: str | os.PathLike[str], step: int | str | None) -> tuple[Checkpoints, File]:
+def find_checkpoint(
+    run: str | os.PathLike[str], step: int | str | None
+) -> tuple[Checkpoints, File]:
     files = RunFiles(Path(run))
     history, store = _current_history(files, step), files.checkpoints()
     known = history.checkpoints
