@@ -10,4 +10,4 @@
 
 **Test.** `test_a_program_that_has_read_its_rank_at_the_start` in `tests/faults/test_pool_exports.py`.
 
-**Cost.** For such a program, the change of rank 0 costs what a killed worker does, and may cut a pass short. A rank that a library has read, a kept `job.rank`, and a shrink outside a pool still go stale.
+**Cost.** For such a program, the change of rank 0 costs what a killed worker does, and may cut a pass short. A rank that a library has read and a shrink outside a pool still go stale.

@@ -26,19 +26,21 @@ def wait_at(place):
 {before}
 data = samestep.Manifest.from_counts([10**6])
 with samestep.join(data, seed=1, global_batch=4, slots=4, state=state) as job:
+    {joined}
     for step, total in job.map_reduce(lambda part: {{"g": np.ones(2)}}):
         state["w"] += total["g"]
         {inside}
     {after}
 """
 EXPORT = 'Path(f"{host}.export").touch()'
+MAIN = 'IS_MAIN = os.getenv("RANK") == "0"'
 HANDLER = "signal.signal(signal.SIGTERM, lambda *_: sys.exit({}))"
 
 
-def start(make, size, *, steps, before, inside="", after):
+def start(make, size, *, steps, before, joined="", inside="", after):
     pool = make(Pool, pool=size, program={}).start()
     (script := pool.folder / "code/train.py").parent.mkdir()
-    text = PROGRAM.format(before=before, inside=inside, after=after)
+    text = PROGRAM.format(before=before, joined=joined, inside=inside, after=after)
     script.write_text(text.replace("slots=4", f"slots=4, steps={steps}"))
     for _ in range(3):
         pool.add(script=script)
@@ -56,13 +58,22 @@ def exports_once(pool):
     assert len(list(pool.folder.glob("*.export"))) == 1
 
 
-@pytest.mark.parametrize(("size", "spares"), [("2-2", 1), ("2-3", 0)])
-def test_a_program_that_has_read_its_rank_at_the_start(make, size, spares):
+@pytest.mark.parametrize(
+    ("size", "spares", "before", "joined"),
+    [
+        ("2-2", 1, MAIN, ""),
+        ("2-3", 0, MAIN, ""),
+        ("2-2", 1, "", MAIN),
+        ("2-3", 0, "", "IS_MAIN = job.rank == 0"),
+    ],
+)
+def test_a_program_that_has_read_its_rank_at_the_start(make, size, spares, before, joined):
     pool = start(
         make,
         size,
         steps=300,
-        before='IS_MAIN = os.getenv("RANK") == "0"',
+        before=before,
+        joined=joined,
         inside='Path(f"{host}.rank{job.rank}").touch(); time.sleep(not go.exists())',
         after=f"IS_MAIN and {EXPORT}",
     )

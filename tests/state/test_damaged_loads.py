@@ -21,7 +21,9 @@ from samestep.core.blocks import Block
 from samestep.core.errors import DataError, UsageError
 from samestep.core.listing import Listing, listing_in
 from samestep.state import generators
+from samestep.state.outside.decoding import Decoder
 from samestep.state.outside.parts import foreign, running
+from samestep.state.outside.saved import Saved
 from tests.state.test_restored_data import Program
 
 BEFORE = """
@@ -114,6 +116,15 @@ def test_a_generator_is_not_set_to_read_outside_its_buffer(index):
     for kind, state in ("RandomState", twister), ("Philox", philox):
         with pytest.raises(DataError, match="random generator"):
             generators.with_state(kind, state, None)
+
+
+@pytest.mark.parametrize("stride", [1 << 62, -1 << 62, 9])
+def test_a_view_stays_within_its_base(stride):
+    base = ["new", 1, "array", ["elements", "uint8", [8], [bytes(8)]], [0]]
+    with pytest.raises(DataError, match="outside"):
+        Decoder(Saved({}), id).decode(
+            ["new", 0, "view", base, False, "uint8", [5], 0, [stride]], ""
+        )
 
 
 if __name__ == "__main__":

@@ -26,9 +26,9 @@ from samestep.core.os_text import storable
 from samestep.core.seats import Seats
 from samestep.protocol import unsaved
 from samestep.protocol.history import History
-from samestep.storage import adoption, pool_sets, tokens
+from samestep.storage import adoption, own_jobs, pool_sets, tokens
 from samestep.storage.claims import FolderClaim, require_unclaimed
-from samestep.storage.tenancy import RENEW_S, Tenancy
+from samestep.storage.tenancy import RENEW_S, Tenancy, require_own_shared
 from samestep.system.anchors import cast_off
 from samestep.system.event_loop import on_a_thread
 from samestep.system.paths import Location, is_url, locate
@@ -119,8 +119,11 @@ class SharedFolder:
         given = self._given
         is_outdated = self._remembered and str(given) in recorded[:-1] and str(given) != proven
         if given is not None and not is_outdated:
+            own_jobs.note_as_chosen(given)
             return given
-        named = locate(recorded[-1])
+        require_own_shared(named := locate(recorded[-1]))
+        if not isinstance(named, Path) and not own_jobs.was_chosen(named):
+            raise own_jobs.not_chosen(named, "the ledger")
         with trying_to(f"read {named}"):
             if FolderClaim(named).owner() == job:
                 return named

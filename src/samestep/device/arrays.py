@@ -7,12 +7,14 @@ are read and written only through this module and `scan`.
 """
 
 import sys
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
 from numpy.lib.array_utils import byte_bounds
 from numpy.typing import NDArray
 
+from samestep.core.errors import DataError
 from samestep.device import cuda
 
 Array = NDArray[Any]
@@ -25,6 +27,17 @@ class _Memory:
     def __init__(self, address: int, size: int, owner: object) -> None:
         self.owner, data = owner, (address, False)
         self.__array_interface__ = {"version": 3, "data": data, "shape": (size,), "typestr": "|u1"}
+
+
+def view_in(
+    memory: NDArray[Any], shape: Sequence[int], dtype: Any, offset: int, strides: Sequence[int]
+) -> NDArray[Any]:
+    """For a layout that comes from a file. NumPy's own check of the bounds can overflow."""
+    reach = [(size - 1) * stride for size, stride in zip(shape, strides, strict=True)]
+    low, high = offset + sum(min(x, 0) for x in reach), offset + sum(max(x, 0) for x in reach)
+    if all(shape) and not 0 <= low <= high <= memory.nbytes - dtype.itemsize:
+        raise DataError("a saved view lies outside its array")
+    return np.ndarray(shape, dtype, memory, offset, strides)
 
 
 def memory_at(address: int, nbytes: int, owner: object) -> NDArray[np.uint8]:

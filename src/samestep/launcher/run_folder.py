@@ -80,11 +80,7 @@ class RunFolder(RunFiles):
                     f"--checkpoint-dir {before}. If not, copy that folder too, and name the copy"
                 )
             if before and not self._is_users_choice(before):
-                raise UsageError(
-                    f"{self._note} names {str(before)!r} as the shared folder, and you have not "
-                    "used that with this home. It would get your source and checkpoints. If it is "
-                    "yours, name it with --checkpoint-dir"
-                )
+                raise own_jobs.not_chosen(before, str(self._note))
             return before, before is not None and str(before) == self.note().checkpoint_dir
         if before == self.path and not (isinstance(given, Path) and self._is_at(given)):
             raise UsageError(
@@ -139,6 +135,8 @@ class RunFolder(RunFiles):
 
     def remember(self, shared: Location | None, *, elected: list[str] | None = None) -> None:
         """Records the --checkpoint-dir for later runs, and coordinators that have a leader."""
+        if shared:
+            own_jobs.note_as_chosen(shared)  # It may be the leader's, whose user has named it.
         if isinstance(shared, Path) and shared.is_relative_to(self.path):
             shared = shared.relative_to(self.path)
         note = self.note()

@@ -31,7 +31,7 @@ from numpy.typing import NDArray
 from samestep.core.errors import UsageError
 from samestep.core.reduce.spec import TensorKind
 from samestep.device import arrays as device_arrays
-from samestep.device.arrays import memory_at, on_device
+from samestep.device.arrays import memory_at, on_device, view_in
 from samestep.state.addresses import (
     MemoryPlace,
     in_read_only_memory,
@@ -103,7 +103,7 @@ class _Home:
         memory, start = memory_at(low, high - low, owner), self.place.address + offset - low
         if not self._writeable:
             memory.flags.writeable = False
-        return np.ndarray(like.shape, like.dtype, memory, start, like.strides)
+        return view_in(memory, like.shape, like.dtype, start, like.strides)
 
 
 class Aliasing:
@@ -282,7 +282,7 @@ class Aliasing:
                 view = self._home_of(base, targets, record).view(offset, like)
                 assert view is not None
             else:
-                view = np.ndarray(like.shape, like.dtype, blocks[base], offset, like.strides)
+                view = view_in(blocks[base], like.shape, like.dtype, offset, like.strides)
             copy_changed([(view, saved[name])])
             targets[name] = view
         return targets

@@ -12,6 +12,7 @@ from pathlib import Path
 import msgspec
 
 from samestep.core.entries import SourceFile, Start
+from samestep.core.errors import UsageError
 from samestep.system.paths import Location
 from samestep.system.seals import home_folder, in_home
 
@@ -43,6 +44,14 @@ def note_as_chosen(shared: Location) -> None:
 
 def was_chosen(shared: Location) -> bool:
     return bool(in_home(lambda: _choice(shared).exists()))
+
+
+def not_chosen(shared: Location, by: str) -> UsageError:
+    return UsageError(
+        f"{by} names {str(shared)!r} as the shared folder, and you have not used that with this "
+        "home. It would get your source and checkpoints. If it is yours, name it with "
+        "--checkpoint-dir"
+    )
 
 
 def _choice(shared: Location) -> Path:

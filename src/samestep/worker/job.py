@@ -158,7 +158,7 @@ class Job:
     @property
     def rank(self) -> int:
         """This worker's rank. Like `world_size`, it can change when the job is resized."""
-        return self._loop.rank
+        return first_rank.note(self._loop.rank)
 
     @property
     def world_size(self) -> int:

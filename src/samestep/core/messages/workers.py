@@ -132,6 +132,12 @@ class Joined(Record, frozen=True, tag=True):
     read_rank: int | None = None  # RANK, if the program has read it.
 
 
+class ReadRank(Record, frozen=True, tag=True):
+    """The program has read this rank before its loop, and may have kept it."""
+
+    rank: int
+
+
 class Began(Record, frozen=True, tag=True):
     """The loop's pass has ended."""
 
@@ -226,5 +232,5 @@ ToJoining = Admit | FirstState
 ToWorker = Go | ToRun | Give | ToJoining | ExitOrder | Grant | Answer | Met | MetricRows
 OfRun = Contribution | SlotClaim | Waiting | Done | FromHolder
 OfLoop = Began | Meet | Left | PassFailed | RowsTaken
-OfJoin = Joined | FirstWanted
+OfJoin = Joined | ReadRank | FirstWanted
 FromWorker = OfJoin | OfRun | OfLoop | Given | Unhurried | Ending | Crashing | Wanted | Evaluated

@@ -21,6 +21,7 @@ from samestep.core.messages.workers import (
     Joined,
     Left,
     PassFailed,
+    ReadRank,
     ShareGiven,
     SlotClaim,
     Unhurried,
@@ -120,6 +121,8 @@ class WorkerRouter:
                 self._steps.advance()
                 if not any(each.looping for each in self._local_workers.all):
                     self._heartbeats.send()
+            case ReadRank():
+                worker.read_rank = message.rank
             case Joined():
                 self._joined(worker, message)
             case FirstWanted():

@@ -17,7 +17,7 @@ from typing import Any
 import numpy as np
 from numpy.lib.array_utils import byte_bounds
 
-from samestep.device.arrays import memory_at
+from samestep.device.arrays import memory_at, view_in
 from samestep.state import generators
 from samestep.state.jax import values as jax
 from samestep.state.outside import functions
@@ -227,4 +227,4 @@ def _view(base: Any, dtype: Any, shape: list[int], offset: int, strides: list[in
     # Where it can, it keeps the base as its own, so that the next checkpoint knows it for a view.
     is_one_piece = whole.flags.forc
     memory = whole.ravel("K").view(np.uint8) if is_one_piece else memory_at(low, high - low, whole)
-    return np.ndarray(shape, dtype, memory, offset, strides)
+    return view_in(memory, shape, dtype, offset, strides)

@@ -47,6 +47,7 @@ def places_of_loop(frames: Sequence[FrameType]) -> Places:
                     )
             elif isinstance(node, ast.Call) and _word(node.func).startswith(_CALLING_BACK):
                 todo += node.args
+    helpers = dict(functions)
     for top in todo:
         nodes = list(ast.walk(top))
         shared = {x for n in nodes if isinstance(n, ast.Global | ast.Nonlocal) for x in n.names}
@@ -57,6 +58,9 @@ def places_of_loop(frames: Sequence[FrameType]) -> Places:
                     todo += functions.pop(_word(node), ())
                 case ast.Constant(value=str(text)) | ast.keyword(arg=str(text)):
                     places.spelled.add(text)
+                case ast.Call(func=ast.Name(id=name)):
+                    for helper in helpers.get(name, ()):
+                        places.assigned.update(_assigned_in_arguments(node, helper))
             for owner, key in _assigned_by(node):
                 if owner != VARIABLE or key in shared or not isinstance(top, ast.FunctionDef):
                     places.assigned.add(
@@ -70,6 +74,13 @@ def _own_trees() -> Iterator[tuple[str, ast.AST]]:
         if type(file := module.get("__file__")) is str and is_own_file(file):
             with suppress(SyntaxError, ValueError):
                 yield file, ast.parse("".join(linecache.getlines(file, module)))
+
+
+def _assigned_in_arguments(call: ast.Call, helper: ast.AST) -> Iterator[tuple[str, str]]:
+    assert isinstance(helper, ast.FunctionDef)
+    given = {own.arg: _word(x) for own, x in zip(helper.args.args, call.args, strict=False)}
+    found = (each for node in ast.walk(helper) for each in _assigned_by(node))
+    return ((given[owner], key) for owner, key in found if owner in given)
 
 
 def _assigned_by(node: ast.AST) -> Iterator[tuple[str, str]]:

@@ -89,6 +89,8 @@ class Numbers:
                 return self._each(source, index)
             case ["blank", str(name), None, {**parts}] if name in _WRAPPERS:
                 return self._each(*(x for x in parts.values() if x != ["absent"]))
+            case ["random", "torch" | "cuda", state]:  # With no such device, it stays as it is.
+                return self._fits(state)
             case ["random", _, state]:
                 return self.are_a_draw(state, self._label)
             case ["shared", _, *made]:

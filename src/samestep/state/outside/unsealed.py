@@ -50,7 +50,10 @@ def require_harmless(
 class _Rule:
     def __init__(self, finder: Finder, saved: Saved, places: Places) -> None:
         self._finder, self._saved, self._places = finder, saved, places
-        self._numbers = Numbers(places.spelled, finder.value_at, saved.by_name)
+        # A copy of a `state_dict`, or a table by parameter, has the last parts of these as keys.
+        names = [each.split(".") for each in (*saved.arrays, *saved.mutable, *saved.code)]
+        self._keys = places.spelled | {".".join(x[at:]) for x in names for at in range(len(x))}
+        self._numbers = Numbers(self._keys, finder.value_at, saved.by_name)
 
     def allows(self, change: Change) -> bool:
         (owner, kind, known), key, node = self._finder.find(change.path), change.key, change.node
@@ -64,7 +67,9 @@ class _Rule:
         if key.startswith(running.FOR) and node == ["first", [*known.path, ".0"]]:
             return type(kind) is running.Generator  # An expression has begun on its own source.
         parts = kind.read(owner, self._saved).values
-        words = [str(x).removeprefix("[") for x in known.path[1:] if _is_word(x)]
+        words = [str(x) for x in known.path[1:] if _is_word(x)]
+        # The loop reaches a key that it does not name through the dict, as in `history[key]`.
+        words = [x.removeprefix("[") for x in words if x[0] != "[" or x[1:] in self._places.named]
 
         def is_open(key: str) -> bool:
             now = parts.get(key, ABSENT)
@@ -97,7 +102,7 @@ class _Rule:
         if not _is_word(key):  # What it holds, or how far it has come.
             return key == CONTENT and grows if is_new else is_named
         if key.startswith("["):
-            is_spelled = not is_new or key[1:] in self._places.spelled
+            is_spelled = not is_new or key[1:] in self._keys
             return (last, key) in assigned or (grows and is_spelled)
         if has_state_dict(type(owner)) and key in library_words(cast(Any, type(owner))):
             return not is_new  # As a scheduler's own method counts its steps.
