@@ -6,8 +6,10 @@
 
 **Cause.** `Signals.loop_ended` gave the handler back when the loop ended.
 
-**Fix.** It is given back only once the job is over for that worker.
+**Fix.** If that handler exits, the worker counts as killed, so the code after the loop runs again.
+
+**A failed attempt.** Holding the handler back until the job was over [made a stop hang](sigterm-after-loop-never-heard.md).
 
 **Test.** `test_a_handler_of_sigterm_does_not_cut_the_export` in `tests/faults/test_pool_exports.py`.
 
-**Cost.** Code after the loop cannot use its handler to end early. A handler that is first set after the loop is still not held back.
+**Cost.** Such an exit runs `finally` blocks, but no `atexit` functions. A handler that is first set after the loop, or that calls `os._exit`, is not covered.

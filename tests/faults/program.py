@@ -19,7 +19,14 @@ from traps import passing
 import samestep
 
 FOLDER = Path(os.environ["FAULT_FOLDER"])
-IS_UNLIKE = (FOLDER / f"unlike-{os.environ['RANK']}").exists()  # As on another processor.
+
+
+def rank_now():
+    """Only the test's traps go by this. Through `os.environ`, it would count as a kept rank."""
+    return os.environb[b"RANK"].decode()
+
+
+IS_UNLIKE = (FOLDER / f"unlike-{rank_now()}").exists()  # As on another processor.
 FLAWS = "crash", "abort", "glutton", "noise", "drift", "forgotten", "impure", "unseeded"
 
 parser = argparse.ArgumentParser()
@@ -44,7 +51,7 @@ args = parser.parse_args()
 
 
 def at(point, step):
-    passing(point, step, os.environ["RANK"])
+    passing(point, step, rank_now())
 
 
 def flawed(flaw, step):

@@ -7,6 +7,7 @@ import textwrap
 import pytest
 
 from samestep.client import Target
+from tests.interface import small_jobs
 from tests.launcher.test_kept_files import FORMER_GRACE_S, write_program
 
 pytestmark = pytest.mark.slow
@@ -403,3 +404,16 @@ def test_a_launcher_waits_for_an_agent_that_no_status_had_shown(shell):
     )
     shell.run(*RUN, "--until", 5, "train.py", program=(shell.program[0], "-c", UNSEEN), code=75)
     assert (shell.folder / "exported").exists()
+
+
+@pytest.mark.parametrize(("handler", "code"), [("asked.append(1)", 0), ("sys.exit(0)", 75)])
+def test_code_after_the_loop_hears_sigterm(shell, handler, code):
+    before = f"asked = []; signal.signal(signal.SIGTERM, lambda *_: {handler})"
+    after = "once(f'waits-{os.getpid()}')\nwhile not asked: time.sleep(0.02)"
+    small_jobs.write(shell, before=before, after=after)
+    job = shell.start("run", "--dir", "run", "--coordinators", 1, "--workers", 1, "train.py")
+    shell.until(lambda: any(shell.folder.glob("waits-*")))
+    job.signal(signal.SIGTERM)
+    shell.until(lambda: "stopping" in job.err)
+    os.kill(int(next(shell.folder.glob("waits-*")).name.removeprefix("waits-")), signal.SIGTERM)
+    job.ends_with(code)

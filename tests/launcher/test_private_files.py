@@ -3,11 +3,14 @@
 import json
 import sys
 
+import msgspec
 import pytest
 
+from samestep.state.outside.restoring import read_load
 from tests.interface.small_jobs import write
 from tests.launcher.test_slurm_script import submit
 from tests.postmortem.test_trusted_folders import RUN, as_another_user, has_run
+from tests.state.test_restored_data import Program
 
 pytestmark = pytest.mark.slow
 
@@ -76,3 +79,15 @@ def test_a_restore_spares_a_fresh_credential(shell, given, used):
     shell.run(*RUN, "--until", 8, "train.py", code=75, env={"HF_TOKEN": "first", "PHASE": "first"})
     resumed = shell.run(*RUN, "train.py", env={"HF_TOKEN": given, "PHASE": given})
     assert f"{used} renewed" in resumed.out
+
+
+def test_a_credential_is_restored_if_the_saver_noted_no_first_one(tmp_path, monkeypatch):
+    monkeypatch.setenv("SAMESTEP_TRUST", "1")
+    monkeypatch.setenv("PAD_TOKEN", "first")
+    inside = "if n == 1: os.environ['PAD_TOKEN'] = 'later'\nsee(os.environ['PAD_TOKEN'])"
+    program = Program(tmp_path / "train.py", in_function=False).write("import os", inside)
+    load = read_load((unbroken := program.run()).data[3])
+    load.changes = [msgspec.structs.replace(each, base=None) for each in load.changes]
+    monkeypatch.setenv("PAD_TOKEN", "first")
+    resumed = program.run(unbroken, 3, saved=[b"\1" + msgspec.msgpack.encode(load)])
+    assert resumed.seen[3] == unbroken.seen[3]

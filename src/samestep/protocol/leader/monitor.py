@@ -81,6 +81,17 @@ class Monitor:
         self._enforce_deadline(heartbeats, everyone=everyone, saving=saving)
         return None
 
+    def stop_if_ending(self) -> None:
+        """Call at a fault. A stop does not wait for the code after the loop to run again."""
+        term = self._term
+        is_asked = term.stop_requested and not term.saves_for_notice
+        if is_asked and term.directive.action is Action.FINISH:
+            raise MustHalt(
+                Exit.STOPPED,
+                f"stopped at step {term.history.cursor}. The code after the loop was cut short, "
+                "so the resume runs it again",
+            )
+
     def _all_exited(self) -> MustHalt:
         history, step = self._term.history, self._term.directive.step
         if history.start is None:

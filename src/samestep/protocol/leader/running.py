@@ -208,6 +208,7 @@ class Running:
             if decision := self.pass_step() if closed is REPLAYED else closed:
                 return decision
         if monitor.fault:
+            monitor.stop_if_ending()
             return EndOfView(monitor.fault)
         if not (review and term.balances) or self._all_voted:
             return None

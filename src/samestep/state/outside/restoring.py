@@ -186,7 +186,7 @@ class Restore:
                 return
             theirs = change.base or self._bases.of(owner, known, key)
             ours = self._bases.check(theirs, owner, known, key)
-            if credential_in(known, key) and (change.base is None or theirs.first != ours.first):
+            if credential_in(known, key) and theirs.first != ours.first:
                 return
             is_place = key.startswith("(") and key not in (CONTENT, "(value)")
             is_merged = (

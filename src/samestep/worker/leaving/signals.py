@@ -5,11 +5,12 @@ SIGTERM to every process, and the agent then saves a checkpoint, for which it ne
 under a launcher, the program's own handler of SIGTERM waits until that is done.
 """
 
+import atexit
 import os
 import signal
 import threading
 from contextlib import suppress
-from functools import cache
+from functools import cache, partial
 from signal import SIGALRM, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGXCPU
 from typing import Any
 
@@ -44,6 +45,15 @@ def leave_sigterm_to_the_agent() -> None:
 def _note_sigterm(*_: object) -> None:
     global _terminated
     _terminated = True
+
+
+def _exit_as_killed(handler: Any, *arguments: Any) -> None:
+    """A handler that exits may have cut an export short. So that is not the program's result."""
+    try:
+        handler(*arguments)
+    except SystemExit:
+        atexit.register(signal.raise_signal, signal.SIGKILL)
+        raise SystemExit from None
 
 
 def listen() -> int:
@@ -98,17 +108,13 @@ class Signals:
         return Stopped(signal.Signals(min(causes))) if causes else None
 
     def loop_ended(self, *, stopped: bool) -> None:
-        """Once the job is over for this worker, gives the program its handler back.
-
-        It is called if SIGTERM has come. Any sooner, it could cut an export short.
-        """
+        """Gives the program its handler back, and calls it if SIGTERM has stopped the job."""
         self._read()
-        if not stopped:
-            return
         held, self._held = self._held, None
         if held is not None and _in_main_thread() and signal.getsignal(SIGTERM) is _note_sigterm:
-            signal.signal(SIGTERM, held)
-            if _terminated and callable(held):
+            may_cut = callable(held) and not stopped
+            signal.signal(SIGTERM, partial(_exit_as_killed, held) if may_cut else held)
+            if stopped and _terminated and callable(held):
                 signal.raise_signal(SIGTERM)
 
     def _read(self) -> None:

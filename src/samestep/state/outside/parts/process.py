@@ -88,7 +88,8 @@ _TORCH = {
 _GRAD_MODE = "torch.is_grad_enabled()"
 _ENVIRON, _LOGGER = "os.environ.", "logging."
 _CREDENTIAL = re.compile(
-    r"os\.environ\..*(TOKEN|SECRET|PASSWORD|PASSWD|CREDENTIALS?|AUTH|_KEY|_KEY_ID)", re.IGNORECASE
+    r"os\.environ\..*(TOKEN|SECRET|PASSWORD|PASSWD|CREDENTIALS?|AUTH|(API|ACCESS|SECRET)_KEY(_ID)?)",
+    re.IGNORECASE,
 )
 _LOADS = "LOAD_NAME", "LOAD_GLOBAL", "LOAD_FAST", "LOAD_DEREF"
 
