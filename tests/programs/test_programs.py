@@ -44,6 +44,8 @@ CARRIED = {  # What the job names. No other program is warned at.
 }
 # It prints what a library keeps for it: the counts of `lru_cache`.
 PRINT_A_LIBRARYS = {"caches"}
+# They carry an object or a computed key, or write where the loop's source does not show it.
+NEED_A_SEAL = {"activation_hooks", "caches", "distillation", "meters"}
 
 
 def words_and_numbers(text):
@@ -125,7 +127,10 @@ def test_a_program_is_its_plain_twin_and_faults_change_no_bit(shell, name):
     if name in CARRIED:
         stopped = Run(shell, name, "stopped")
         stopped.run("--until", 11, code=75)
-        resumed = stopped.run(env={"XDG_STATE_HOME": str(shell.folder / "a new container")})
+        home = {"XDG_STATE_HOME": str(shell.folder / "a new container")}
+        if name in NEED_A_SEAL:
+            assert "give --trust" in stopped.run(env=home, code=2).err
+        resumed = stopped.run(*["--trust"] * (name in NEED_A_SEAL), env=home)
         assert stopped.first_step() == 10
         np.testing.assert_array_equal(stopped.result(), unbroken.result())
         for rank in (0, 1) if name not in PRINT_A_LIBRARYS else ():
