@@ -18,14 +18,15 @@ import errno, os, sys
 if {"coordinator", "launch", "agent"} & {*sys.orig_argv}:
     from samestep.coordinator import shared_history
     from samestep.protocol import unsaved
-    from samestep.protocol.leader import checkpoint_schedule
+    from samestep.protocol.leader import abdication, checkpoint_schedule
     unsaved.UNSAVED_S = shared_history.PATIENCE_S = checkpoint_schedule._RETRY_S = 1.0
-    shared_history._HALT_PATIENCE_S = shared_history._BRIEF_S = 1.0
+    shared_history._HALT_PATIENCE_S = shared_history._BRIEF_S = abdication._PATIENCE_S = 1.0
     folder = os.environ["FAULT_FOLDER"]
 
     def audit(event, arguments):
         if event in ("open", "os.listdir", "os.scandir", "os.rename", "os.remove", "os.mkdir"):
-            if f"{folder}/shared" in str(arguments[0]) and os.path.exists(f"{folder}/broken"):
+            marks = f"{folder}/broken", f"{folder}/broken-{os.getpid()}"
+            if f"{folder}/shared" in str(arguments[0]) and any(map(os.path.exists, marks)):
                 raise OSError(errno.EIO, "the store is away")
     sys.addaudithook(audit)
 """
@@ -75,3 +76,15 @@ def test_a_checkpoint_that_must_not_be_skipped_and_the_finish_wait_for_the_folde
     assert pool.result() == fault_free(pool)
     assert pool.status().named == {"best": 8}
     assert RunFiles(pool.shared).history().halt
+
+
+def test_the_lead_goes_to_the_one_coordinator_that_can_write(make, fault_free):
+    pool = make(Breakable, pool="1-1", workers=2, program=ENDLESS).start()
+    pool.add()
+    pool.has(1)
+    sound = max(name for name in pool.coordinators if name != pool.leader())
+    for name in {*pool.coordinators} - {sound}:
+        (pool.folder / f"broken-{pool.processes[name].pid}").touch()
+    broken_at = pool.status().committed_steps
+    pool.until(lambda: RunFiles(pool.shared).history().cursor > broken_at)
+    stops_in_fixed_bits(pool, fault_free)

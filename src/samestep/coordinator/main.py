@@ -67,6 +67,7 @@ from samestep.protocol.consensus import Message
 from samestep.protocol.consensus.log import fill_block
 from samestep.protocol.consensus.messages import Heritage
 from samestep.protocol.history import History
+from samestep.protocol.leader.abdication import Abdication
 from samestep.protocol.leader.evaluations import EvaluationScheduler
 from samestep.protocol.leader.leader import Leader
 from samestep.protocol.leader.takeover import Takeover
@@ -181,6 +182,7 @@ class Coordinator:
         self._leader: Leader | None = None
         self._last_leader = address
         self._takeover = Takeover(self._history, address, coordinators)
+        self._abdication = Abdication()
         self._evaluations = EvaluationScheduler(self, self._history)
         self._callers: dict[Link, int | str] = {}  # An agent's id, or a coordinator's address.
         self._resizers: list[tuple[Link, int]] = []  # In the order of their entries, with sizes.
@@ -259,7 +261,22 @@ class Coordinator:
             self._last_leader = lead.address
         is_in_step = bool(self._leader and not self._leader.is_between_views)
         self._seating.tick(self._machine_timeout_s, is_in_step=is_in_step)
-        self.replica.announce(lacks_machines=bool(self._leader and self._leader.lacks_machines))
+        self.replica.announce(
+            lacks_machines=bool(self._leader and self._leader.lacks_machines),
+            is_reluctant=self._abdication.is_reluctant(self.now()),
+        )
+        if self._abdication.is_due(self.entries_everywhere(), self.now(), is_behind=self._lags):
+            log.warning("giving up the lead, since the shared folder takes nothing from this host")
+            self.replica.outbid(0)
+
+    @property
+    def _lags(self) -> bool:
+        """Whether a pool's shared history is behind, and another coordinator might do better."""
+        leader, copy = self._leader, self._copy
+        if not (leader and copy and self._history.runs.outlasts_store and self._job_is_running()):
+            return False
+        has_hope = len(self.replica.voters) > 1 and not leader.term.checkpoint_schedule.trouble
+        return has_hope and (bool(copy.trouble) or self._shared.wanted > copy.saved)
 
     @property
     def _machine_timeout_s(self) -> float | None:

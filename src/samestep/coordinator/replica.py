@@ -118,8 +118,8 @@ class Replica:
         if heritage := self._node.heritage:
             self._node.heritage = replace(heritage, suffices=True)
 
-    def announce(self, *, lacks_machines: bool) -> None:
-        self._node.lacks_machines = lacks_machines
+    def announce(self, *, lacks_machines: bool, is_reluctant: bool) -> None:
+        self._node.lacks_machines, self._node.is_reluctant = lacks_machines, is_reluctant
 
     @property
     def lead(self) -> Lead | None:

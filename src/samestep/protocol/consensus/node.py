@@ -101,6 +101,7 @@ class Node:
         self.learned = learned
         self.leading = False  # As far as the listener knows.
         self.lacks_machines = False  # The listener sets this, for the followers to know.
+        self.is_reluctant = False  # And this, to let all others stand for election first.
         self._me, self._host, self._listener, self._random = me, host, listener, random
         self.heritage = heritage  # Only until the present coordinators have had a leader.
         self.had_minority = False  # Whether it stood without most of the job's last ledgers.
@@ -445,7 +446,8 @@ class Node:
     def _rank(self) -> int:
         """How many peers should stand first. A longer log has less to copy, and ties go by name."""
         position = self.log.outline.position
-        return sum((s.position, self._me) > (position, s.sender) for s in self.peers.free())
+        before = sum((s.position, self._me) > (position, s.sender) for s in self.peers.free())
+        return before + self.is_reluctant * len(self.peers.coordinators)
 
     def _campaign(self) -> None:
         if everyone := self._starting_anew():
