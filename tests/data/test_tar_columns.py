@@ -56,3 +56,9 @@ def test_images_of_two_types_with_the_same_keys_are_joined_as_advised(corpus, in
     with pytest.raises(UsageError, match="name each file or folder, or give --include once"):
         indexed()
     assert indexed(*corpus.iterdir()).records == indexed(include=["a*", "b*"]).records == 10
+
+
+def test_archives_that_only_both_count_from_zero_are_no_halves(corpus, indexed):
+    pack(corpus / "a.tar", "jpg", map("photo_{}".format, range(20)))
+    pack(corpus / "b.tar", "png", map("chart_{}".format, range(30)))
+    assert indexed().records == 50

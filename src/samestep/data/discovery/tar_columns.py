@@ -27,7 +27,7 @@ def check(selection: Selection, jobs: int) -> None:
 
     @cache
     def keys(files: tuple[str, ...]) -> set[str]:
-        return _with_stems(set[str]().union(*pool.for_files(_keys, files, set[str], jobs)))
+        return set[str]().union(*pool.for_files(_keys, files, set[str], jobs))
 
     for choice in selection.choices:
         files = defaultdict[frozenset[str], list[str]](list)
@@ -35,7 +35,7 @@ def check(selection: Selection, jobs: int) -> None:
             files[kinds[path]].append(path)
         for one, other in combinations(filter(None, files), 2):
             if one.isdisjoint(other) and (
-                shared := keys(tuple(files[one])) & keys(tuple(files[other]))
+                shared := _shared(keys(tuple(files[one])), keys(tuple(files[other])))
             ):
                 parts = {"." + " .".join(sorted(each)): files[each] for each in (one, other)}
                 cause = f"different members of the same samples, such as {min(shared)!r}, apart"
@@ -53,13 +53,19 @@ def _keys(path: str) -> set[str]:
     return {os.path.basename(key) for key, _ in _members(path, None)}
 
 
-def _with_stems(keys: set[str]) -> set[str]:
-    """Adds each key without the words that all begin and end with, as `7` for `img_7_left`."""
+def _shared(ours: set[str], theirs: set[str]) -> set[str]:
+    """Any two numbered series have some stems in common, so those count only if nearly all do."""
+    stems = _stems(ours) & _stems(theirs)
+    return ours & theirs or (stems if len(stems) >= 0.9 * max(len(ours), len(theirs)) else set())
+
+
+def _stems(keys: set[str]) -> set[str]:
+    """Each key without the words that all begin and end with, as `7` for `img_7_left`."""
     head, tail = (
         len(os.path.commonprefix([key[::way] for key in keys]).rstrip(digits))  # noqa: RUF071
         for way in (1, -1)
     )
-    return (keys | {key[head : len(key) - tail] for key in keys}) - {""}
+    return {key[head : len(key) - tail] for key in keys} - {""}
 
 
 def _members(path: str, most: int | None) -> list[tuple[str, str]]:
