@@ -8,6 +8,6 @@
 
 **Fix.** A coordinator with no launcher does both itself, in `coordinator/by_hand.py`. It waits and says why, unless the ledger was adopted or its `--checkpoint-dir` has the history.
 
-**Test.** `test_coordinators_that_are_started_by_hand_need_most_of_the_last_ledgers`, in `tests/faults/test_moved_seats.py`.
+**Test.** `test_coordinators_that_are_started_by_hand_need_most_of_the_last_ledgers`, in `tests/faults/test_moved_seats.py`. It fails on 0.5.0.
 
 **Cost.** Such a start needs `samestep adopt`. The launcher's early look for a bare mount point is not made by hand, where the leader's checks and the run's token remain.

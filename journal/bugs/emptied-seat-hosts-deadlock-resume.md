@@ -8,4 +8,4 @@
 
 **Fix.** One of the first hosts that hears coordinators, none of which knows its set, runs a spare that tells them.
 
-**Test.** `test_the_shared_folder_stands_in_for_all_the_seats_disks`, in `tests/faults/test_moved_seats.py`.
+**Test.** `test_the_shared_folder_stands_in_for_all_the_seats_disks`, in `tests/faults/test_moved_seats.py`. It fails on 0.5.0.

@@ -8,6 +8,6 @@
 
 **Fix.** A launcher heeds no refusal from a coordinator that is in an earlier epoch. That one's host looks around before it gives up, and finds the new set.
 
-**Test.** `test_ledgers_follow_their_machines_to_the_first_addresses`, in `tests/faults/test_moved_seats.py`.
+**Test.** `test_ledgers_follow_their_machines_to_the_first_addresses`, in `tests/faults/test_moved_seats.py`. It fails on 0.5.0.
 
 **Cost.** If the hosts at the old addresses are launched well before the others, they still exit 2. The same command, given to all together, then resumes.

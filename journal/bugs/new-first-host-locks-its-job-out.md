@@ -8,4 +8,4 @@
 
 **Fix.** A coordinator takes the lock only when it leads, or has learned an entry.
 
-**Test.** `test_a_new_first_host_that_comes_early_does_not_lock_the_job_out`, in `tests/faults/test_moved_seats.py`.
+**Test.** `test_a_new_first_host_that_comes_early_does_not_lock_the_job_out`, in `tests/faults/test_moved_seats.py`. It fails on 0.5.0.

@@ -8,4 +8,4 @@
 
 **Fix.** A host follows the set of the ledger that has come furthest, if all its hosts are listed.
 
-**Test.** `test_a_new_host_finds_the_seats`, in `tests/faults/test_moved_seats.py`.
+**Test.** `test_a_new_host_finds_the_seats`, in `tests/faults/test_moved_seats.py`. It fails on 0.5.0.

@@ -8,4 +8,4 @@
 
 **Fix.** A new epoch is stored only with a leader's log, and the note is written only once a leader has answered.
 
-**Test.** `test_a_refused_start_keeps_the_seats`, in `tests/faults/test_moved_seats.py`.
+**Test.** `test_a_refused_start_keeps_the_seats`, in `tests/faults/test_moved_seats.py`. It fails on 0.5.0.

@@ -8,4 +8,4 @@
 
 **Fix.** On such a folder it stays connected to the coordinators, which tell it of the halt.
 
-**Test.** `test_a_stop_through_a_host_that_has_lost_its_seat_sees_the_end`, in `tests/faults/test_moved_seats.py`.
+**Test.** `test_a_stop_through_a_host_that_has_lost_its_seat_sees_the_end`, in `tests/faults/test_moved_seats.py`. It fails on 0.5.0.

@@ -8,6 +8,6 @@
 
 **Fix.** `stop` exits 2 on such a folder unless the job has finished or a launcher runs there. It says what the host last saw. `status` still shows that ledger's last state.
 
-**Test.** `test_a_dropped_host_does_not_say_that_it_has_stopped_the_job`, in `tests/faults/test_moved_seats.py`.
+**Test.** `test_a_dropped_host_does_not_say_that_it_has_stopped_the_job`, in `tests/faults/test_moved_seats.py`. It fails on 0.5.0.
 
 **Cost.** A second `stop --dir` of a stopped job that has several hosts and no shared folder exits 2 too.

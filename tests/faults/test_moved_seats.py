@@ -62,8 +62,11 @@ def test_a_new_host_finds_the_seats(make):
 
 def test_a_refused_start_keeps_the_seats(make):
     job = make(Moved, hosts=5, spares=3, seated=[1, 4, 5]).begin()
-    job.launch(1, 2, 3, port=29620)
+    job.launch(5, 4, 3, 2, 1, port=29620)
     assert [job.code(host) for host in (1, 2, 3)] == [Exit.USAGE] * 3
+    for host in 4, 5:  # They may have missed the refusal.
+        job.processes[f"agent-{host}"].kill()
+        job.code(host)
     job.launch().resumes()
 
 

@@ -4,7 +4,8 @@ Hosts keep their disks, and one at a time may come back with an old or an empty 
 choose their seats as the real ones do. There is no shared folder, so nothing may ever be lost.
 
 A few seeds in a thousand draw first hosts that have no sign of the last commits: three empty disks,
-or a majority of an earlier set's ledgers. Those fail, as docs/cluster.md says such a launch may.
+or a majority of an earlier set's ledgers. Those fail, since no ledger there can tell. It has no
+agents, whose folders let a real launch refuse some of them.
 """
 
 from samestep.core.messages.status import CoordinatorStatus, Presence
