@@ -18,6 +18,7 @@ import numpy as np
 from samestep.core.errors import Exit, JobFailed
 from samestep.core.listing import ALL
 from samestep.core.messages.agents import ExitOrder
+from samestep.core.messages.barriers import Mark, Reached
 from samestep.core.messages.evaluation import Answer, Grant
 from samestep.core.messages.gathering import BlobId
 from samestep.core.messages.meeting import Meet, Met
@@ -216,6 +217,17 @@ class Session:
         while (reply := self._read_only(Grant | Answer)[0]).key != key:
             pass
         return cast(Grant | Answer, reply)
+
+    def pass_barrier(self, mark: Mark) -> None:
+        """It serves requests for the state meanwhile, since a restarted rank 0 needs that."""
+        if self.open:
+            self.queue(Unhurried(True))
+            self.tell(Reached(mark))
+            others = []
+            while not isinstance((received := self.receive())[0], Reached):
+                others.append(received)
+            self._deferred.extendleft(reversed(others))
+            self.tell(Unhurried(False))
 
     def meet(self, meet: Meet, memory: Bytes | None = None) -> tuple[Met, Bytes | None]:
         """Waits until the machine's other workers have called this too."""

@@ -6,6 +6,7 @@ from samestep.core.entries import Machine, Policy, View
 from samestep.core.messages.agents import Action, Directive
 from samestep.protocol.member.assignments import Assignments
 from samestep.protocol.member.attempt import Attempt
+from samestep.protocol.member.barriers import Barriers
 from samestep.protocol.member.blocks.swarm import Swarm
 from samestep.protocol.member.delivery import RowRelay
 from samestep.protocol.member.evaluations import EvaluationRelay
@@ -25,6 +26,7 @@ class Context:
         self.assignments = Assignments(port, self.local_workers)
         self.meetings = Meetings(port, self.local_workers)
         self.evaluations = EvaluationRelay(port, self.local_workers, me.id)
+        self.barriers = Barriers(port, self.local_workers, me.id)
         self.rows = RowRelay(port, self.local_workers)
         self.pieces, self.swarm = Pieces(), Swarm(port, me)
 

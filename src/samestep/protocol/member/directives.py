@@ -17,6 +17,7 @@ from samestep.core.messages.agents import (
     KnownWork,
     ListAgain,
 )
+from samestep.core.messages.barriers import RankZeroAt
 from samestep.core.messages.evaluation import Answer, Grant
 from samestep.core.messages.metrics import MetricRows
 from samestep.core.reduce.spec import spell
@@ -57,6 +58,8 @@ class Directives:
                     context.attempt.send_list()
             case KnownWork():
                 self._steps.follower.note(message)
+            case RankZeroAt():
+                context.barriers.hear(message)
             case Grant() | Answer():
                 context.evaluations.hear(message)
             case MetricRows(rows=()):

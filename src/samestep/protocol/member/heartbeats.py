@@ -77,6 +77,7 @@ class Heartbeats:
         self._sent_at, self._was_idle = now, self._idle()
         self._port.network.to_leader(self.build())
         self._context.evaluations.repeat()
+        self._context.barriers.repeat()
 
     # News for the leader.
 

@@ -4,6 +4,7 @@ from collections import Counter
 
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Action
+from samestep.core.messages.barriers import Reached
 from samestep.core.messages.evaluation import Evaluated, Wanted
 from samestep.core.messages.meeting import Meet
 from samestep.core.messages.metrics import RowsTaken
@@ -145,6 +146,8 @@ class WorkerRouter:
                     self._heartbeats.send()
             case PassFailed():
                 worker.fail_pass()
+            case Reached():
+                context.barriers.arrive(worker, message)
             case Wanted():
                 context.evaluations.want(worker, message, context.directive.view)
             case Evaluated():
