@@ -12,6 +12,7 @@ from typing import Any
 from accelerate.data_loader import DataLoaderDispatcher
 from accelerate.state import PartialState
 
+from samestep.transformers import barriers
 from samestep.worker.start.program import Program
 
 # Accelerate takes any of these as a sign that it has peers.
@@ -39,6 +40,7 @@ def keep_accelerate_alone() -> None:
 
     PartialState.__init__ = alone
     _read_streams_on_every_rank()
+    barriers.install()
     if PartialState._shared_state:  # The program made its arguments first.
         PartialState().process_index = int(os.environ.get("RANK", 0))
         PartialState().local_process_index = int(os.environ.get("LOCAL_RANK", 0))

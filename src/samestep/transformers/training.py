@@ -20,11 +20,12 @@ from transformers.trainer_callback import CallbackHandler, ExportableState
 from transformers.trainer_utils import TrainOutput, speed_metrics
 
 from samestep.core.errors import UsageError
+from samestep.core.messages.barriers import AFTER_JOIN
 from samestep.data.manifest import Manifest
 from samestep.state.outside.kinds import has_state_dict
 from samestep.torch import backward, train
 from samestep.torch.sums import GRAD_NORM
-from samestep.transformers import hooks, ranks
+from samestep.transformers import barriers, hooks, ranks
 from samestep.transformers.belongings import MIRRORS, Belongings
 from samestep.transformers.callbacks import EarlyCopies
 from samestep.transformers.exports import Exports
@@ -92,6 +93,7 @@ class Training:
         self._fixtures = hooks.Fixtures(trainer, self._loader.dataset)
         self._fixtures.check(0, self._records)
         self.progress.history.begin(trainer.state.log_history)
+        barriers.enter(None)
         data, batch, steps = Manifest.from_counts([self._records]), self._batch, self._steps
         with join(
             data,
@@ -295,6 +297,7 @@ class Training:
             self._reporters.send_again(state.global_step)
         trainer.log(metrics)
         self._exports.finish(has_best=progress.load_best())
+        barriers.enter(AFTER_JOIN)
         self._fire("on_train_end")
         self._reporters.give_back()
         state.log_history = list(state.log_history)

@@ -12,14 +12,3 @@ class Reached(Record, frozen=True, tag=True):
     """From a worker to its agent, which sends it back once the worker may go on."""
 
     mark: Mark
-
-
-class AtBarrier(Record, frozen=True, tag=True):
-    """From an agent to the leader, which answers with `RankZeroAt`."""
-
-    agent: int
-    rank_zero: Mark | None  # If this agent has that rank.
-
-
-class RankZeroAt(Record, frozen=True, tag=True):
-    mark: Mark = (BEFORE_JOIN, 0)

@@ -9,6 +9,7 @@ from samestep.core.entries import Record, SourceFile, Start
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Action, ExitOrder, Findings, Reading
 from samestep.core.messages.audits import Duty, Report
+from samestep.core.messages.barriers import Reached
 from samestep.core.messages.evaluation import Answer, Evaluated, Grant, Wanted
 from samestep.core.messages.gathering import BlobId
 from samestep.core.messages.meeting import Meet, Met
@@ -229,8 +230,8 @@ Give = Donate | GiveShare | GiveCarried | Fill | GiveDigests
 Given = Donation | ShareGiven | CarriedBytes | Filled
 ToRun = Slots | Result | ToHolder | Committed
 ToJoining = Admit | FirstState
-ToWorker = Go | ToRun | Give | ToJoining | ExitOrder | Grant | Answer | Met | MetricRows
+ToWorker = Go | ToRun | Give | ToJoining | ExitOrder | Grant | Answer | Met | MetricRows | Reached
 OfRun = Contribution | SlotClaim | Waiting | Done | FromHolder
 OfLoop = Began | Meet | Left | PassFailed | RowsTaken
-OfJoin = Joined | ReadRank | FirstWanted
+OfJoin = Reached | Joined | ReadRank | FirstWanted
 FromWorker = OfJoin | OfRun | OfLoop | Given | Unhurried | Ending | Crashing | Wanted | Evaluated

@@ -1,48 +1,34 @@
 """A worker passes a barrier once rank 0 and its machine's first worker have come as far.
 
-It waits for no other worker, since a restarted one meets its barriers alone. Agents repeat
-themselves, so a lost message or a new leader costs only time.
+It waits for no other worker, since a restarted one meets its barriers alone. Heartbeats and their
+replies say how far rank 0 is, so a lost message or a new leader costs only time.
 """
 
-from samestep.core.messages.barriers import (
-    AFTER_JOIN,
-    BEFORE_JOIN,
-    ENDED,
-    AtBarrier,
-    Mark,
-    RankZeroAt,
-    Reached,
-)
+from samestep.core.messages.barriers import AFTER_JOIN, BEFORE_JOIN, ENDED, Mark, Reached
 from samestep.protocol.member.local_workers import LocalWorkers
 from samestep.protocol.member.worker import Phase, Worker
 from samestep.protocol.ports import MemberPort
 
 
 class Barriers:
-    def __init__(self, port: MemberPort, local_workers: LocalWorkers, agent: int) -> None:
-        self._port, self._local_workers, self._agent = port, local_workers, agent
-        self._marks: dict[Worker, Mark] = {}  # It is empty only if the program has no barrier.
+    def __init__(self, port: MemberPort, local_workers: LocalWorkers) -> None:
+        self._port, self._local_workers = port, local_workers
+        self._marks: dict[Worker, Mark] = {}
         self._waiting: set[Worker] = set()
 
     def arrive(self, worker: Worker, reached: Reached) -> None:
         self._marks = {x: mark for x, mark in self._marks.items() if x in self._local_workers.all}
         self._marks[worker] = reached.mark
         self._waiting.add(worker)
-        self.repeat()
 
-    def repeat(self) -> None:
-        if not self._marks:
+    @property
+    def rank_zero(self) -> Mark | None:
+        return next((self._mark(x) for x in self._local_workers.all if x.rank == 0), None)
+
+    def release(self, heard: Mark | None) -> None:
+        """`heard` is how far rank 0 has come, by the leader's word."""
+        if not self._waiting or (rank_zero := self.rank_zero or heard) is None:
             return
-        own = next((self._mark(x) for x in self._local_workers.all if x.rank == 0), None)
-        if own or self._waiting:
-            self._port.network.to_leader(AtBarrier(self._agent, own))
-        self._release(own or (BEFORE_JOIN, 0))
-
-    def hear(self, news: RankZeroAt) -> None:
-        if all(each.rank for each in self._local_workers.all):
-            self._release(news.mark)
-
-    def _release(self, rank_zero: Mark) -> None:
         workers = self._local_workers.all
         self._waiting &= {each for each in workers if not each.exited}
         for worker in (each for each in workers if each in self._waiting):

@@ -17,7 +17,6 @@ from samestep.core.messages.agents import (
     KnownWork,
     ListAgain,
 )
-from samestep.core.messages.barriers import RankZeroAt
 from samestep.core.messages.evaluation import Answer, Grant
 from samestep.core.messages.metrics import MetricRows
 from samestep.core.reduce.spec import spell
@@ -43,6 +42,7 @@ class Directives:
             case HeartbeatReply():
                 self._heartbeats.answered_at = self._port.now()
                 self._hear(message.directive, message.view, relay=False)
+                context.barriers.release(message.rank_zero)
                 if message.discard and self._has_served and message.directive == context.directive:
                     self._port.disk.discard(message.discard, message.needed, message.before)
                 if message.join:
@@ -58,8 +58,6 @@ class Directives:
                     context.attempt.send_list()
             case KnownWork():
                 self._steps.follower.note(message)
-            case RankZeroAt():
-                context.barriers.hear(message)
             case Grant() | Answer():
                 context.evaluations.hear(message)
             case MetricRows(rows=()):

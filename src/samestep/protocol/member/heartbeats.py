@@ -77,7 +77,6 @@ class Heartbeats:
         self._sent_at, self._was_idle = now, self._idle()
         self._port.network.to_leader(self.build())
         self._context.evaluations.repeat()
-        self._context.barriers.repeat()
 
     # News for the leader.
 
@@ -169,6 +168,7 @@ class Heartbeats:
             vote=attempt.vote if attempt and idle else None,
             saved=self._saved,
             uncopied=self.uncopied,
+            rank_zero=context.barriers.rank_zero,
             learned=self.learned,
             delays=borders.coded(self._port.data.delays(), context.view),
             notice_s=None if self._gone_at is None else self._gone_at - self._port.now(),

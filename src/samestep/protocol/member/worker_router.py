@@ -148,6 +148,7 @@ class WorkerRouter:
                 worker.fail_pass()
             case Reached():
                 context.barriers.arrive(worker, message)
+                self._heartbeats.send()
             case Wanted():
                 context.evaluations.want(worker, message, context.directive.view)
             case Evaluated():
