@@ -78,8 +78,9 @@ def test_only_what_the_handler_of_a_signal_has_set_begins_afresh(program, case, 
     assert program.run(unbroken, 3, ran=ran).seen[8] == [unbroken.seen[8][0][:-6] + "True)"]
 
 
-def test_a_reading_that_a_pass_takes_first_is_taken_anew(program):
-    program.write("x = None", "if n == 0: x = time.monotonic()\nsee(x >= BORN)")
+@pytest.mark.parametrize("how", ["if n == 0: x =", "x = x or"])
+def test_a_reading_that_a_pass_takes_first_is_taken_anew(program, how):
+    program.write("x = None", f"{how} time.monotonic()\nsee(x >= BORN)")
     unbroken = program.run(BORN=time.monotonic())
     assert program.run(unbroken, 3, BORN=time.monotonic()).seen[8] == ["(True,)"]
 

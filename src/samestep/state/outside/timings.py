@@ -50,7 +50,7 @@ class Timings:
         self._readings: set[str] = set()
         for _ in range(2):  # The second round finds `last = now`.
             known = [(name, x) for (_, name), each in writes.items() for x, _ in each]
-            others = {name for name, x in known if not _is_reading(x, self._readings)}
+            others = {name for name, x in known if not _is_reading(x, name, self._readings)}
             self._readings = {name for name, _ in known} - others
         self._mixed = {(True, name) for scope, name in mixed - timed if scope is None}
         # A name that the search gives does not say which function's variable it is.
@@ -82,9 +82,13 @@ class Timings:
         return any(each in self._names and each[1] not in self._shared for each in words)
 
 
-def _is_reading(node: ast.expr, readings: set[str]) -> bool:
+def _is_reading(node: ast.expr, name: str, readings: set[str]) -> bool:
     if type(node) is ast.Call:
         return last_word(node.func) in ("monotonic", "perf_counter")
+    if isinstance(node, ast.IfExp | ast.BoolOp):
+        ways = node.values if isinstance(node, ast.BoolOp) else [node.body, node.orelse]
+        others = [x for x in ways if type(x) is not ast.Constant and last_word(x) != name]
+        return bool(others) and all(_is_reading(each, name, readings) for each in others)
     return last_word(node) in readings
 
 
