@@ -60,6 +60,7 @@ def maybe_die(step):
 def report(job, *results):
     """Writes all the numbers in these modules, tensors and arrays to `result.npy`."""
     calls, folder = Counter(), str(Path(__file__).parent)
+    _profile.disable()  # Or a collection may run code, which moves the entries as they are read.
     for each in _profile.getstats():
         file = getattr(each.code, "co_filename", "")
         if file.startswith(folder) and not file.endswith("plain.py"):
