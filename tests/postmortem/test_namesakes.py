@@ -28,7 +28,7 @@ def test_a_sum_and_a_mean_have_a_column_each():
     assert [row.get("loss") for row in rows] == [None, 2.5, None, 25.0, None]
     assert [row["loss (2)"] for row in rows] == [25.0] * 5
     sent = [job.history.rows.rows(range(n, n + 1), job.entries.__getitem__)[0] for n in range(5)]
-    assert sent == [{"loss": 25.0}, *rows[1:]]
+    assert sent == [{"loss": 25.0}, rows[1], *[{"loss": 25.0}] * 3]
 
 
 @pytest.mark.parametrize("value", [2.5, math.nan])

@@ -3,12 +3,12 @@
 A step's results are in its commit. What its pass left in `step.metrics` is in the next commit, or
 in a checkpoint or a trial before that. Only a follower's metrics and a fork's come later.
 
-A metric that only repeats the result of its name shares that name. Once the two have differed, the
-name is the metric's, and the result is numbered.
+A metric that only repeats the result of its name shares that name. Where the two differ, the
+name is the metric's, and the result is numbered. A table then numbers it in every row.
 """
 
 from bisect import bisect_left
-from collections.abc import Callable, Container, Mapping
+from collections.abc import Callable, Container
 from typing import NamedTuple
 
 from samestep.core.entries import (
@@ -107,27 +107,14 @@ class RowIndex:
         self._commits = commits
         self._late: list[_Late] = []
         self._length = self._cursor = 0
-        self._scalars: Mapping[int, int | float] = {}  # The last commit's.
-        self._parted_at: dict[str, int] = {}  # Where each result first differed from its metric.
 
     def add(self, index: int, entry: Entry, restored_at: int) -> None:
-        """Call it before the `CommitIndex` gets the entry."""
         self._length = index + 1
-        carrier = entry.commit if isinstance(entry, Trial) else entry
-        if isinstance(carrier, Commit | Checkpoint) and carrier.step == self._cursor:
-            self._note_parted(carrier.metrics)
-        if isinstance(entry, Commit):
-            self._cursor, self._scalars = self._cursor + 1, entry.scalars
-        match carrier:
+        self._cursor += isinstance(entry, Commit)
+        match entry.commit if isinstance(entry, Trial) else entry:
             case Commit(late_metrics=late) | Checkpoint(late_metrics=late) | Fork(metrics=late):
                 if late:
                     self._late.append(_Late(index, min(late), restored_at))
-
-    def _note_parted(self, metrics: Row) -> None:
-        keys = self._commits.keys
-        results = {keys[at]: value for at, value in self._scalars.items() if at < len(keys)}
-        for name in _differing(results, metrics):
-            self._parted_at.setdefault(name, self._cursor - 1)
 
     def rows(self, steps: range, read: Callable[[int], Entry]) -> tuple[Row, ...]:
         """The rows of these committed steps. `read` gives the ledger's entry at an index."""
@@ -140,7 +127,4 @@ class RowIndex:
         for late in self._late[bisect_left(self._late, end, key=lambda each: each.place) :]:
             if late.first < steps.stop:
                 builder.add_metrics(read(late.place), late.restored_at)
-        return tuple(
-            builder.row(step, {name for name, since in self._parted_at.items() if since <= step})
-            for step in steps
-        )
+        return tuple(builder.row(step, ()) for step in steps)
