@@ -1,17 +1,13 @@
-# `diff` and `replay` exit 0 for sharded state that differs, and `fork` saves pieces that the job never had.
+# `diff` took two jobs with other sharded state for equal
 
-**Open.** An independent test of the operator's tools found it in 0.5.0. No fix has been tried.
+**Found by** an independent test of the operator's tools.
 
-Class: wrong. Takes: plain use (`diff`), or an operator's slip (`fork`). Promise: 116, 117, 55. Repeats: 3 of 3.
+**How it showed.** Two jobs differed only in an average in `piece.state`. `diff` and `replay` exited 0, and a fork with the other argument saved 19234.236 for 9617.118.
 
-Trigger: two sharded jobs that differ only in an average kept in `piece.state`, which never reaches the weights.
+**Cause.** No entry had the pieces' digests. [Recording them](replayed-pieces-never-compared.md) mended `replay` and `fork`, but `diff` did not read the new field.
 
-Expected: `diff` exits 1, `replay` with the other argument exits 4, and `fork -- train.py 2` is refused.
+**Fix.** `diff` compares it too.
 
-Came: "the jobs agree on their first 30 steps", with no word of an unchecked state. `replay` and `fork` exit 0, and `load_sharded` of that fork gives 19234.236 where the job had 9617.118.
+**Test.** `test_diff_and_fork_tell_jobs_apart_that_differ_only_in_their_pieces`.
 
-Cause: that of the known `replayed-pieces-never-compared`: no entry has the pieces' digests. These are new symptoms of it. A fix must also reach `postmortem/comparison.py:_same_state` and `Rerun.checked`.
-
-Control: in the check, `load_sharded` shows that every element differs, and the job's own program replays and forks with exit 0.
-
-Its script is in [`checks.patch`](../unfinished/checks.patch). It has no expected failure in `tests/` yet.
+**Cost.** None. States that 0.5.0 recorded have no such digest, so their pieces still cannot be compared.

@@ -6,6 +6,6 @@
 
 **Cause.** The written block was never compared with the digest from the piece's last update.
 
-**Fix.** They are compared, at no further hashing. A difference fails the save, and the machine's next vote has the new digest. A piece that a writer fetches from another machine is not compared so.
+**Fix.** They are compared, at no further hashing. A difference fails the save, and the machine's next vote has the new digest. The leader also compares all of a file's pieces with the votes, which covers those that a writer has fetched. A piece's only holder halts the job with exit 4. At first it too voted with the new digest, and the test showed that the other writers then saved the flipped piece.
 
-**Test.** Only the reproduction, which now holds. The project's own tests have none for it yet. The simulator's planted bug of a piece that changes while it is saved is now stopped by this check, so its story turns the check off too.
+**Test.** `test_a_piece_that_flips_at_rest_enters_no_checkpoint`, and the reproduction. The simulator's planted bug of a piece that changes while it is saved is now stopped by this check, so its story turns both checks off too.

@@ -8,4 +8,4 @@
 
 **Fix.** The rerun's checkpoint records that in `lacks`, and the fork's run is refused by name unless it is `lossy`. The rerun itself is not refused, since `fork` has no option to accept a loss.
 
-**Test.** Only the reproduction, which now holds. The project's own tests have none for it yet.
+**Test.** `test_a_fork_whose_rerun_could_not_restore_some_data_is_refused_by_name`, and the reproduction.

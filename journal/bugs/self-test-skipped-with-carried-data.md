@@ -1,9 +1,16 @@
-# Carried data turns a resume's self-test off
+# A list of losses turned the self-test off
 
-**Open.** An independent test of resumes found it.
+**Found by** an independent test of carried data.
 
-**How it shows.** A program draws from libc's `rand`, against the first rule. Its resume exits 4, but with a list of losses it exits 0 with another model.
+**How it showed.** A program that drew from libc's `rand` exited 4 at its resume. With `losses.append(...)` it exited 0, with 856 for 741.
 
-**Cause.** The self-test restarts one worker from a live state, which would lose the carried data that the worker has just been given. So `self_test_step` leaves it out.
+**Cause.** The restarted worker got a copy of the live state, which has no carried data. So such a job had no self-test.
 
-**Why it stays.** The restarted worker would need its predecessor's data, which no message carries. That was not tried.
+**Fix.** It saves the step first. The next view begins from that checkpoint, and keeps the workers that are already there. So only the restarted one reads it, and gets its own data back.
+Such a job goes back to a checkpoint at the loss of any keeper, so only a resume by new agents has the test.
+
+**Test.** `tests/interface/test_self_test_with_data.py`.
+
+**Cost.** One checkpoint that a step waits for, and one worker's start, at each resume on several workers.
+
+**What is left.** The first resume after an edit has no such test. The edit may yet be refused, and its checkpoint would have replaced the one with the earlier program's data. Nor has a job under `--recover lossy`.

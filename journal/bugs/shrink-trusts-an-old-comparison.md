@@ -8,4 +8,4 @@
 
 **Fix.** Before a shrink or a departure with notice, a job with keepers has every rank search, and records the result. That costs one round of votes. A machine that is lost without notice is still judged by the last search.
 
-**Test.** Only the reproduction, which now holds. The project's own tests have none for it yet.
+**Test.** `test_a_shrink_sees_what_a_leaver_has_collected_since_the_last_search`, and the reproduction.

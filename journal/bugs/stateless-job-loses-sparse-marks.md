@@ -8,4 +8,4 @@
 
 **Fix.** It reports that if it has no state, so the job goes back to a checkpoint. A change that neither the samples nor the source show is still missed.
 
-**Test.** Only the reproduction, which now holds. The project's own tests have none for it yet.
+**Test.** `test_a_lone_worker_with_no_state_keeps_its_few_marks_in_a_large_array`, and the reproduction.

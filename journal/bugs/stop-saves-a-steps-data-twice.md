@@ -8,4 +8,4 @@
 
 **Fix.** A vote says whether that data would be late. A stop then takes one more step, and a checkpoint that must be late is passed over by restores.
 
-**Test.** Only the reproduction, which now holds. The project's own tests have none for it yet.
+**Test.** `test_a_stop_within_a_step_does_not_save_what_that_step_has_collected`, and the reproduction.

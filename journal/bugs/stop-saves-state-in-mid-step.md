@@ -8,4 +8,4 @@
 
 **Fix.** An agent that is to close a step first drops the runs that have not returned. A copy for a new worker can still be made inside a step function.
 
-**Test.** Only the reproduction, which now holds. The project's own tests have none for it yet.
+**Test.** `test_a_stop_that_lacks_a_machine_saves_no_state_that_the_step_function_has_shifted`, and the reproduction.

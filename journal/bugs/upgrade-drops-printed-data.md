@@ -8,4 +8,4 @@
 
 **Fix.** A job of under a minute replays from its first step if its last check names any unsaved data, harmless or not.
 
-**Test.** Only the reproduction, which now holds. The project's own tests have none for it yet.
+**Test.** `test_a_short_run_rebuilds_a_count_that_it_only_prints`, and the reproduction.

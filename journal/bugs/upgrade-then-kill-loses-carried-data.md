@@ -8,4 +8,4 @@
 
 **Fix.** An upgrade outdates checkpoints [as an edit does](edit-keeps-old-editions-checkpoint.md), at the same cost.
 
-**Test.** Only the reproduction, which now holds. The project's own tests have none for it yet.
+**Test.** `test_a_fault_after_an_upgrade_passes_over_the_checkpoint_that_has_no_carried_data`, and the reproduction.

@@ -227,7 +227,8 @@ def test_a_run_whose_first_snapshot_has_other_bytes_now_resumes(shell, capsys, f
 @only("32862d7-carrying")
 def test_a_fault_after_an_upgrade_passes_over_the_checkpoint_that_has_no_carried_data(shell):
     (shell.folder / "KILL").touch()
-    shell.run("run", "--dir", "collecting", "collecting_job.py", env={"SLEEP": "6:4"})
+    line = "run", "--dir", "collecting", "--checkpoint-every", 1e11, "collecting_job.py"
+    shell.run(*line, env={"SLEEP": "6:4"})
     assert not (shell.folder / "KILL").exists()
     assert np.load(shell.folder / "totals.npy").tolist() == list(range(4, 49, 4))
 

@@ -13,8 +13,9 @@ from tests.interface.small_jobs import status, write
 
 pytestmark = pytest.mark.slow
 
+# Two blocks, which leave the first three of eight shares empty.
+BEFORE = "state['w'], gradient = np.zeros(9 << 17), lambda part: {'g': len(part.ids)}"
 LOOP = """
-    state["large"][:] = n + 1
     if n == 2: job.checkpoint("best")
     time.sleep(0.2)
 """
@@ -68,7 +69,7 @@ def unmount(shell, mounts, job):
 
 @pytest.mark.parametrize(("fault", "machines"), [(fill, 8), (unmount, 3)])
 def test_the_job_saves_again_and_each_checkpoint_is_right(shell, mounts, fault, machines):
-    write(shell, before="state['large'] = np.zeros(9 << 17)", loop=LOOP, steps=10**6)
+    write(shell, before=BEFORE, loop=LOOP, steps=10**6)
     layout = "--coordinators", 1, "--machines", machines, "--checkpoint-every", 1, "--deadline", 20
     line = "run", "--dir", "run", "--checkpoint-dir", "shared", *layout, "train.py"
     job = shell.start(*line, program=[*mounts.inside, *shell.program])
@@ -84,5 +85,5 @@ def test_the_job_saves_again_and_each_checkpoint_is_right(shell, mounts, fault, 
     end = status(shell)
     assert {0, 3, end["committed_steps"]} <= {*end["checkpoints"]}
     for step in end["checkpoints"]:
-        assert (samestep.load_state(mounts.beneath, step)["large"] == step).all()
+        assert (samestep.load_state(mounts.beneath, step)["w"] == step).all()
     shell.run("verify", "--dir", "run")

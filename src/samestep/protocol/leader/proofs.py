@@ -27,7 +27,7 @@ from enum import Enum, auto
 from itertools import pairwise, takewhile
 
 from samestep.core.carried import MADE, listed
-from samestep.core.entries import Commit, Policy, Restart, StateSource, Trial, View
+from samestep.core.entries import Commit, Policy, Recover, Restart, StateSource, Trial, View
 from samestep.core.errors import Exit, without_traceback
 from samestep.core.messages.agents import ExitOrder, Heartbeat, Trust
 from samestep.protocol.agreement import changes
@@ -131,7 +131,7 @@ def self_test_step(
         resumed &= not _has_taken_in(history)
     if history.checks.saved:
         # Such a job goes back at the loss of any keeper, which is no resume.
-        resumed &= not any(each.enlisted for each in heartbeats)
+        resumed &= policy.recover is Recover.LATEST and not any(x.enlisted for x in heartbeats)
     return history.cursor if resumed and policy.self_test else None
 
 

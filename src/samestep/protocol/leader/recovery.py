@@ -203,7 +203,7 @@ def plan_recovery(
     answers = [heartbeats[each.id] for each in machines]
     old = (heartbeats.get(each.id) for each in (history.view.machines if history.view else ()))
     failing = [each for each in old if each and each.loop.rewind]  # These may be left out.
-    step, goes_back = history.cursor, failing or policy.recover is Recover.ORIGIN
+    step, goes_back = history.cursor, failing or policy.recover is not Recover.LATEST
     rank = None if goes_back else _tested_with_data(history, machines, answers)
     if rank is not None and (found := newest_checkpoint(history, heartbeats, step, step)):
         recovery = plan(step, StateSource.CHECKPOINT, found[0].digest, found[1])

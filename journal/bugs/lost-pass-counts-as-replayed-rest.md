@@ -1,0 +1,21 @@
+# `step.replayed` is true in the replay of a pass that a rank lost (open)
+
+**Found by** an independent test of the core under faults. It is what [two earlier attempts](lost-pass-counts-as-replayed.md) left.
+
+**How it shows.** Rank 0 is killed before a write under `not step.replayed`. A later replay skips that write too.
+
+**A third attempt failed.** The flag was false on every rank, from the first lost pass that a replay came to. That was built, and run on three real workers.
+
+| Program and fault | Without it | With it |
+| --- | --- | --- |
+| The reproduction | No file | The file is written |
+| Exports at steps 3 and 7, by one rank or by turns. Pass 3 is lost, and a replay runs to its end | 7 | 7 |
+| The same with one rank, but the replay ends at `--until 5`, and a plain resume follows | 7 | 3 |
+| Rank 0 appends each step to a log. Rank 2 loses pass 3, and a replay to step 12 follows | Each step once | Steps 3 to 11 twice |
+
+So it spoils two results that are right now, and was not kept.
+
+The third row could be mended by a debt in the ledger, which sends each resume back until one replay has reached the cursor. That was not built, since the fourth cannot be mended.
+Once a lost pass is made up, a program that exports by turns needs the later passes of the other ranks again, and one that appends must not have them. The job cannot tell the two apart.
+
+What must not be lost goes through `job.on_metrics` or `job.checkpoint`.
