@@ -1,5 +1,6 @@
 """The shared disk fills up, and is unmounted, under a job with more machines than blocks."""
 
+import re
 import shutil
 import signal
 import subprocess
@@ -53,9 +54,11 @@ def mounts(shell):
 
 def fill(shell, mounts, job):
     def has_failed():
+        """Whether both shares with a block have, in one try."""
         with suppress(subprocess.CalledProcessError):  # The job has just written more.
             mounts.leave_room(500_000)
-        return "No space left" in job.err
+        failed = (re.findall(rf"agent-{x}: .* step (\d+) .*No space", job.err) for x in (3, 7))
+        return set.intersection(*map(set, failed))
 
     shell.until(has_failed)
     mounts.leave_room(1 << 30)

@@ -100,8 +100,8 @@ def _about_unsaved(history: History, names: list[str]) -> str:
 def _about_entry(history: History, entry: Entry) -> Iterator[str]:
     if isinstance(entry, Trial) and (rank := rank_to_restart(history)) is not None:
         yield (
-            f"the self-test restarts rank {rank} at step {entry.commit.step}, which loses whatever "
-            "it keeps outside `state` (--no-self-test turns this off)"
+            f"the self-test restarts rank {rank} at step {entry.commit.step}, which may lose "
+            "what it keeps outside `state` (--no-self-test turns this off)"
         )
     if isinstance(entry, View) and _goes_on_without_new_workers(history, entry):
         yield (
