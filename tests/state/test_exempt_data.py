@@ -49,6 +49,12 @@ def test_the_count_of_a_bar_that_the_program_reads_is_restored(program):
     assert program.write(before, "bar.update(2)").run().data[3] == b""
 
 
+def test_a_bar_that_counts_from_the_first_step_begins_anew(program):
+    pytest.importorskip("tqdm")
+    before = "from tqdm import tqdm; tqdm.monitor_interval = 0; bar = tqdm(total=99)"
+    program.write(before, "bar.update(); see(job.first_step + bar.n)").assert_resumes()
+
+
 HANDLERS = {  # Each with the flag that it sets.
     "a global": ("def f(): global flag; flag = True", "globals().get('flag')"),
     "a cell": (

@@ -152,7 +152,9 @@ def find_held(stack: Stack) -> dict[str, Named]:
                 key = f"{_HELD}{'.'.join(name)} in {frame.f_code.co_qualname}"
                 found[key] = kind(depth, name, value)
             seen.add(id(value))
-        read = re.findall(r"\b(\w+)\.n\b", "".join(linecache.getlines(frame.f_code.co_filename)))
+        source = "".join(linecache.getlines(frame.f_code.co_filename))
+        # With the first step at hand, a bar may count only this process's passes.
+        read = [] if "first_step" in source else re.findall(r"\b(\w+)\.n\b", source)
         for name in sorted(
             {x[: x.index(word) + 1] for word in {*read} for x in names if word in x}
         ):
