@@ -16,3 +16,5 @@ A later independent test did the same with a count that begins at step 2.
 **What is left.** A tally that a library's code advances, and one whose value only decides calls with no result.
 
 **Test.** `test_no_audit_advances_a_tally`, in `tests/state/test_tallies.py`.
+
+The same fix mends the case `audit-advances-a-generator-rest`.

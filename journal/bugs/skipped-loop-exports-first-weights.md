@@ -31,3 +31,5 @@ The watch no longer ends at a namesake's call, such as `model.train()`.
 **What is left.** A loop that a library starts, as a thread or a base class does, and an export above a line that could lead to the loop.
 
 **Tests.** `tests/interface/test_hidden_skips.py`, and `GUARDED` in `tests/worker/test_skip_watch.py`.
+
+The same fix mends the case `skipped-loop-exports-first-weights-rest`.

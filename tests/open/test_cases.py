@@ -15,6 +15,7 @@ OPEN = [
     "carried/output-taken-for-a-lost-effect-rest",
     "model/07-lone-survivor-drift-rest",
     "model/own-export-taken-for-edit-rest",
+    "pool/pool-waits-for-a-keeper",
     "saved/lost-pass-counts-as-replayed-rest",
     "seats/two-jobs-taken-for-one",
 ]
