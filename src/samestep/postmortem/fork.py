@@ -8,6 +8,7 @@ only for `join` to show.
 import sys
 import time
 from collections.abc import Iterable, Iterator
+from itertools import islice
 from pathlib import Path
 
 import numpy as np
@@ -39,6 +40,7 @@ from samestep.postmortem.rerun import (
     write_history,
 )
 from samestep.postmortem.series import rows_of
+from samestep.protocol.agreement import changes_between
 from samestep.protocol.history import History, forked_job_id
 from samestep.protocol.leader.stopping import UNRECORDED, other_state
 from samestep.protocol.old_runs import lacks_modes
@@ -95,8 +97,9 @@ def create_fork(
             workers = _size_of_rerun(ledger, at, workers)
             with rerun_to(at, files, ledger, script, workers, trust=trust) as rebuilt:
                 if not rebuilt.same_program and at and ledger.state(at) is None:
-                    own = rebuilt.checked and own_state(at, files, ledger, workers, trust=trust)
-                    _require_state(at, rebuilt, own or None)
+                    may_compare = bool(script) and rebuilt.checked
+                    own = may_compare and own_state(at, files, ledger, workers, trust=trust)
+                    _require_state(ledger, at, rebuilt, own or None)
                 source = rebuilt.files
                 checkpoint = _copy_checkpoint(source, source.history(), at, folder, job)
         elif _doubts_modes(ledger, checkpoint, folder) and _is_of_old_release(ledger, at):
@@ -124,12 +127,18 @@ def create_fork(
     FolderClaim(folder).make(job)
 
 
-def _require_state(at: int, rebuilt: Rerun, own: int | None) -> None:
+def _require_state(ledger: LedgerReader, at: int, rebuilt: Rerun, own: int | None) -> None:
     """An edit can change a value that is gone again by the next state that the ledger has."""
     if own is None:
+        history, now = ledger.history, rebuilt.files.history().last_recorded
+        was = ledger.in_force(Start, at - 1)
+        changes = "; ".join(changes_between(was, now or was, history.written))
+        ways = range(at, history.origin - 1, -1), range(at, history.cursor + 1)
+        near = [str(x) for way in ways for x in islice(filter(ledger.state, way), 1)]
         raise UsageError(
             f"{UNRECORDED} {at}, so nothing can show that a changed program rebuilds the one that "
-            "the job had. Name the program and the arguments that ran those steps: "
+            f"the job had ({changes}). Fork --at {' or '.join(near)}, whose state it has. Or put "
+            "back the files, and name the program and the arguments that ran those steps: "
             "samestep fork ... -- old_train.py ARGS"
         )
     if rebuilt.state(at) != own:

@@ -91,7 +91,8 @@ class Stopping:
                 Exit.USAGE,
                 f"{UNRECORDED} {policy.until}, so nothing can show that a changed program rebuilds "
                 "the one that the job had. Use the program, arguments and files that ran those "
-                f"steps, as {fork_command(policy.until)} does",
+                f"steps. {fork_command(policy.until)} does so if the job has kept them, and "
+                "otherwise names the nearest steps that need no such proof",
             )
         if tally.step == self.saved:
             self._saved_state = state_check(tally, term.history)
