@@ -4,11 +4,18 @@ import msgspec
 import pytest
 
 from samestep.core.errors import UsageError
+from samestep.state.outside import loop_places
 from samestep.state.outside.changes import Change
 from samestep.state.outside.restoring import read_load
 from tests.state.test_restored_data import Program
 
 SCRIPT = "<module> 1"
+
+
+@pytest.fixture(autouse=True)
+def only_the_script(monkeypatch, tmp_path):
+    """Other tests' modules would count as the program's, with all that their functions name."""
+    monkeypatch.setattr(loop_places, "is_own_file", lambda file: file.startswith(str(tmp_path)))
 
 
 @pytest.fixture
