@@ -6,7 +6,7 @@
 
 **Cause.** The restore assigned a new list.
 
-**Fix.** It fills the first one. That list is marked as scratch, or its timings would keep the job from shrinking.
+**Fix.** It fills the first one.
 
 **Test.** tests/trainer/test_trainer_meddling.py, with `history`.
 

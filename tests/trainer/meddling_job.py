@@ -86,6 +86,8 @@ class Meddles(transformers.TrainerCallback):
     def on_evaluate(self, args, state, control, metrics, **_):
         if "test_set" in WAYS and state.is_world_process_zero and "eval_loss" in metrics:
             trainer.evaluate(metric_key_prefix="test")
+        if "annotates" in WAYS:
+            state.log_history[0][f"seen_{state.global_step}"] = 1
         if "files" in WAYS and state.is_world_process_zero:
             folder = Path(f"out/checkpoint-{state.global_step}")
             folder.mkdir(exist_ok=True)
@@ -120,7 +122,7 @@ class KeepsHistory(transformers.TrainerCallback):
         self.history = state.log_history
 
     def on_train_end(self, *_, **__):
-        result["entries"] = len(self.history)
+        result["entries"] = len(self.history), type(self.history).__name__
 
 
 class Baseline(transformers.TrainerCallback):

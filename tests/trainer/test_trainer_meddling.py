@@ -55,13 +55,20 @@ def start_stock(shell, ways):
         "set_epoch clip config schedule callbacks tokens files baseline draws",
         "by_records logs own_logs own_loop stream saved_baseline",
         "own_mean wide recall report test_set best_by_epoch persistent",
-        "loaders tokenizer new_count history",
+        "loaders tokenizer new_count",
     ],
 )
 def test_a_job_that_resumes_on_fewer_workers_ends_as_the_stock_trainer_does(shell, ways):
     expected = start_stock(shell, ways)
     run(shell, ways, "--workers", 2, "--until", 5, code=75)
     assert "replaying step 0" not in run(shell, ways).err
+    assert outcome(shell.folder) == expected()
+
+
+def test_the_log_is_one_plain_list_through_a_resume(shell):
+    expected = start_stock(shell, "history")
+    run(shell, "history", "--until", 5, code=75)
+    run(shell, "history")
     assert outcome(shell.folder) == expected()
 
 

@@ -15,12 +15,6 @@ Entry = dict[str, Any]
 _TIMINGS = "_runtime", "_per_second", "_model_preparation_time"
 
 
-class Entries(list[Entry]):
-    """`History` answers for this list, so it is no carried data of a callback that holds it."""
-
-    samestep_scratch = True
-
-
 class History:
     def __init__(self) -> None:
         # Lines of JSON. As a list it would be walked at every step.

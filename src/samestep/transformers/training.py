@@ -30,7 +30,6 @@ from samestep.transformers.belongings import MIRRORS, Belongings
 from samestep.transformers.callbacks import EarlyCopies
 from samestep.transformers.exports import Exports
 from samestep.transformers.forked import Forked
-from samestep.transformers.history import Entries
 from samestep.transformers.progress import Progress
 from samestep.transformers.reporters import Reporters
 from samestep.transformers.slots import slot_functions
@@ -65,7 +64,7 @@ class Training:
         exported = [
             x for x in (*handler.callbacks, trainer.control) if isinstance(x, ExportableState)
         ]
-        trainer.state = TrainerState(log_history=Entries(), stateful_callbacks=exported)
+        trainer.state = TrainerState(stateful_callbacks=exported)
         trainer.state.train_batch_size = self._args.per_device_train_batch_size
         trainer.state.compute_steps(self._args, self._steps)
         epochs = -(-self._steps // self._steps_in_epoch)
@@ -300,7 +299,6 @@ class Training:
         barriers.enter(AFTER_JOIN)
         self._fire("on_train_end")
         self._reporters.give_back()
-        state.log_history = list(state.log_history)
         return TrainOutput(state.global_step, loss, metrics)
 
     def _fire(self, event: str) -> None:
