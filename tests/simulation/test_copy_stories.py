@@ -118,3 +118,14 @@ def test_a_full_disk_holds_a_leaver_until_there_is_room(begin):
     job.world.run(1)
     drain(job, leaver)
     assert job.world.now > heir.home.full_until and heir in holders(job, BEST)
+
+
+def test_the_log_names_what_a_short_notice_leaves_uncopied(begin, monkeypatch):
+    job, said = begin(1), []
+    monkeypatch.setattr(job.ledger.leaders()[0].leader.term.port, "warn", said.append)
+    [leaver], [heir] = job.agents(), add(job, 1)
+    heir.home.full_until = inf
+    job.world.run(1)
+    leaver.member.take_notice(20)
+    assert job.world.run(30, lambda: not leaver.alive)
+    assert any(f"steps [0, {BEST}" in each and "so keep the folder" in each for each in said)

@@ -11,12 +11,14 @@ Nothing of this is in the ledger. It is worked out anew from the files that the 
 
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator
+from functools import partial
 from itertools import product
 from math import inf
 from typing import NamedTuple
 
 from samestep.core.messages.agents import Heartbeat
 from samestep.core.messages.saving import Copy
+from samestep.core.reduce.spec import spell
 from samestep.protocol import layout
 from samestep.protocol.history import History
 from samestep.protocol.leader.roster import Roster
@@ -58,7 +60,9 @@ class Copies:
         if not self._end_orders() and now - self._reviewed_at < roster.policy.heartbeat_s:
             return []
         self._reviewed_at, ordered = now, []
-        for shortage in sorted(self._shortages(self._surplus), key=self._urgency):
+        usable = (x for x in self._history.retention.kept if x <= self._history.checks.provable)
+        urgency = partial(self._urgency, max(usable, default=0))
+        for shortage in sorted(self._shortages(self._surplus), key=urgency):
             coming = sum(each.file[0] == shortage.step for each in self.orders.values())
             for way in sorted(shortage.ways, key=self._failures.__getitem__):
                 is_open = way.target not in self.orders and self._retry_at.get(way, now) <= now
@@ -75,6 +79,16 @@ class Copies:
         timely = {x for x, end in self._roster.notices.items() if end > self._port.now()}
         shortages = (each for each in self._shortages(()) if each.ways or others_may_come)
         return timely and {agent for each in shortages for agent in each.holders & timely}
+
+    def tell_of_last_copies(self, agent: int) -> None:
+        """Call as an agent with notice is sent away."""
+        if steps := {
+            x.step for x in self._shortages(()) if agent in x.holders and x.ways and not x.safe
+        }:
+            self._port.warn(
+                f"the notice ran out before the checkpoints of steps [{spell(steps)}] were copied, "
+                f"so keep the folder {self._roster.heartbeats[agent].machine.home}"
+            )
 
     def may_dismiss(self, surplus: set[int]) -> bool:
         """Has the others copy what these members hold. Returns whether the wait is over.
@@ -163,11 +177,7 @@ class Copies:
                 ways = [_Way(x, *source) for x, source in product(targets, sources.items())]
                 yield _Shortage(step, holders, safe, wanted, ways)
 
-    def _urgency(self, shortage: _Shortage) -> tuple[int, bool, int]:
+    def _urgency(self, resumes_at: int, shortage: _Shortage) -> tuple[int, bool, int]:
         """A notice may be short. Otherwise the oldest is first, so that others share its blocks."""
-        history = self._history
-        is_recent = all(
-            x > history.checks.provable for x in history.retention.next_after(shortage.step)
-        )
-        is_vital = is_recent or shortage.step in history.named.values()
+        is_vital = shortage.step >= resumes_at or shortage.step in self._history.named.values()
         return shortage.safe, bool(shortage.safe) or not is_vital, shortage.step

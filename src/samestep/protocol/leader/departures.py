@@ -142,6 +142,7 @@ def release(term: Term, step: int, *, is_short: bool = False) -> None:
         is_saving = not is_short and term.checkpoint_schedule.has_share(heartbeat.machine)
         if has_time and (is_unshared or is_saving or agent in awaited):
             continue
+        term.copies.tell_of_last_copies(agent)
         term.port.send(agent, ExitOrder(Exit.STOPPED, DEPARTURE))
         term.released.add(agent)
         roster.forget(agent)

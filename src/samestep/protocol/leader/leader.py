@@ -119,6 +119,8 @@ class Leader:
             if not (departs or (heartbeat.misfit and self._reviews_misfit(heartbeat))):
                 self._must_halt = self._must_halt or heartbeat.failure
             term.delivery.hear(heartbeat)
+        if agent in term.copies.orders:
+            term.order_copies()
         self._hear(heartbeat)
 
     def vote(self, vote: Vote | ResultList) -> None:
@@ -133,8 +135,7 @@ class Leader:
             term.roster.heartbeats or self._arrivals.waiting_for
         )
         term.invitations.expire(term.members, term.roster.policy, now)
-        for agent in term.copies.review():
-            term.reply(term.roster.heartbeats[agent], None)
+        term.order_copies()
         self._decide(review=True)
 
     def request_run(self, run: Run) -> bool:
@@ -286,6 +287,8 @@ class Leader:
 
     def _halt(self, why: ExitOrder) -> Halt:
         term, history = self.term, self._history
+        for agent in term.roster.notices if term.saves_for_notice else ():
+            term.copies.tell_of_last_copies(agent)
         # The halt names silent spares too, so that any coordinator can tell one that wakes.
         silent = term.roster.known - history.exit_orders.keys()
         agents = tuple(term.members.keys() | term.roster.heartbeats.keys() | silent)

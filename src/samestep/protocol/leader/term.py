@@ -178,6 +178,10 @@ class Term:
         self._rank_zero = heartbeat.rank_zero or self._rank_zero
         self.port.send(agent, HeartbeatReply(self.directive, view, *orders, self._rank_zero))
 
+    def order_copies(self) -> None:
+        for agent in self.copies.review():
+            self.reply(self.roster.heartbeats[agent], None)
+
     def send_away(self, agents: tuple[int, ...]) -> None:
         for agent in agents:
             self.port.send(agent, self.history.exit_orders[agent])
