@@ -2,53 +2,69 @@
 
 ## Where it stands
 
-**No fix is on main yet.** The source is that of 0.5.0, so all 178 known cases are open, as are six new ones.
-Fixes for several causes are written. None has passed the whole CI or had an independent test, so they wait in
-[`unfinished/`](unfinished), as patches for `git am -3`. Apply `base.patch` first. `trainer`, `seats`, `carried` and `vouch` merged with no conflict, and `ci.txt` has what CI had said of that merge when it was last read.
-Delete each when it lands.
+RESULT
 
-| Patch | Holds | Last known state |
+| Open case | Class | Tried |
 | --- | --- | --- |
-| `base` | The protocol's next number, and a `train` that reads its clip at each step | The others build on it |
-| `seats` | Sets ordered by an epoch and chosen from the ledgers, launches in the simulator, and a pool's own set and halt | Results not recorded |
-| `carried` | The whole restore, and the grid | All 240 programs of the grid were right or named early. Three tests on real processes failed, and were being mended |
-| `vouch` | Only whole checkpoints are restored. It aims at about 18 cases | Results not recorded |
-| `folder` | One handle for the shared folder. It aims at six cases, two of them lost | Results not recorded |
-| `trainer` | All that a trainer has is kept, or refused by name | Results not recorded |
+| [lost-pass-counts-as-replayed-rest](bugs/lost-pass-counts-as-replayed-rest.md) | lost | A third design mended it, but left an old export and doubled a log, and was not kept |
+| [two-jobs-taken-for-one](bugs/two-jobs-taken-for-one.md) | wrong | Only weighed on paper |
+| [07-lone-survivor-drift-rest](bugs/07-lone-survivor-drift-rest.md) | wrong | Only weighed on paper |
+| [pool-waits-for-a-keeper](bugs/pool-waits-for-a-keeper.md) | hang | No |
+| [own-export-taken-for-edit-rest](bugs/own-export-taken-for-edit-rest.md), `output-taken-for-a-lost-effect-rest` | stop | No |
 
-A `model` or `records` patch, if there is one, is a bare beginning. A `.txt` beside a patch is a later report on it, and has not been checked.
+Some cases hold by a named refusal, as their files say. Two of the tools' are mended in the manual alone.
+`python-3.14-refuses-enumerate` is mended, but its check cannot pass: it compares with an unquoted `[[ == ]]`, so the brackets around the weights are a pattern.
 
-**Not begun:** counting copies before a deletion, a pool's two lost exports, and the security holes, but for what `carried` does about the interpreter's memory.
-The open cases have no expected failures in `tests/` yet. No cost was measured.
+[The README](../README.md#known-issues) and [the rarer issues](../docs/known-issues.md) list the rest. Those that end in no name have no expected failure yet.
+The open cases run from `tests/open/test_cases.py`, which is skipped where they are not at hand, as in CI.
 
-## Independent tests of 0.5.0
+## Next
 
-| Part | Result |
-| --- | --- |
-| Core | No find, in only seven runs of a minute, with five coordinators started by hand. The record was checked against promises 1, 2, 5, 15, 51 and 52, and 17 more in part. That is not every promise, and it would miss a lost commit that is computed again |
-| Clients | [prepare-dies-on-jagged-tensor](bugs/prepare-dies-on-jagged-tensor.md). Three JAX programs, 41 other kinds of prepared value and 28 variants of text files held |
-| Operator's tools | Lost: [pool-with-new-folder-begins-afresh](bugs/pool-with-new-folder-begins-afresh.md), [pool-on-copied-folder-takes-original](bugs/pool-on-copied-folder-takes-original.md). Wrong: [diff-and-replay-blind-to-pieces](bugs/diff-and-replay-blind-to-pieces.md). Lesser: [stop-after-resume-leaves-pool-open](bugs/stop-after-resume-leaves-pool-open.md), [export-omits-sharded-state](bugs/export-omits-sharded-state.md) |
+- **Lost or wrong, with a fix left to try:** the three cases above, `releases-partial-checkpoint-trusted`, `deep-item-restored-as-a-copy`, `unseen-data-lost-at-resume`, `donor-lacks-the-change`,
+  `guarded-call-taken-for-harmless`, `skipped-loop-has-one-state`, `single-change-taken-for-a-fault`, what [the whole restore](whole-restore.md) leaves silent, and a kept rank at a shrink outside a pool.
+- **Six of 1,700 seeds of the simulator's `launches` lose commits,** all with no shared folder. Seeds 324, 1093, 1453 and 1523 put three empty disks first, and 1218 and 1449 launch a majority of an earlier set.
+  In 324 and 1523 a later host has the ledger, which a real launch should refuse. That was not run. The ledger's model checker knows no seats or epochs yet.
+- **Security:** `flood-delays-start`, `stranger-takes-name-or-lock` and `harmless-data-needs-a-seal` were not tried. The leads are an `agent` or a `stop` that follows a stranger's ledger to a store,
+  a `run.json` that names the user's secret for a stranger's coordinators, unbounded settings of libraries in unsealed data, and the seal's key in `/proc/self/environ`.
+  Credentials are known by name, so a restore puts a stale `PRIVATE_KEY` back.
+- **Issue 58's** known issues on audits, and its simulator that leaves a fault in place, were not begun. Nor were items 2, 4 and 5 of issue 59.
+- **Leads:** `Session._donate` within a step function that shifts the state; a rerun that inherits `--recover lossy`; `Tenancy._lock` after a new mount; a leader that is lost while a checkpoint is copied;
+  an optimizer that is replaced inside a wrapper; `prepare=` dropping layouts and sharing; a resume that drops one of three seats' hosts being refused.
 
-`unfinished/checks.patch` has their scripts, and the core's checker.
+## Independent tests
 
-Leads, with no case:
+| Part | Code | Finds | What held |
+| --- | --- | --- | --- |
+| Core, clients and tools | 0.5.0 | 6 | Seven short runs, and three JAX programs |
+| Core, with a checker | The first fixes | 8 | 20 jobs of 300 steps under faults, about 78,000 rows, against NumPy. Three were begun by 0.5.0 |
+| 30 new scripts | The first fixes | 8 | 24 were right through a fork, a kill, a growth and a long resume, 4 were refused by name, and 2 were silently wrong. Those two are mended, and the 30 were not run again |
+| Trainer and records | The first fixes | 12 | 14 comparisons with the stock Trainer, and 19 resumes, kills and resizes |
+| Security, and a pool's exports | Their fixes | 8 | Four finds got past the new rule. All eight are mended, and no independent test has tried again |
+| Checkpoints and commands | Their fixes | 4 | Nine runs with drains and shrinks, and five upgrades |
+| State and Trainer | Their fixes | 3 | 24 resumed programs, and 11 comparisons of Trainers |
+FINAL
 
-- `prepare=` drops `channels_last` and Fortran layouts, `requires_grad`, and sharing between the arrays that it returns.
-- `torch/inventory.py` skips containers of over 1,000 items in `state` (only read).
-- `--until` below a fork's origin exits 1 and advises a new fork, though nothing is lost.
-- `status` put "step 0" before a fault of step 10.
+About twenty of the finds were caused by the round's own fixes. The commonest cause was a fix that guessed from the source which data to leave out or to put back.
 
-Still untested: `adopt`, damaged data links, groups, `evaluate`, the template, mixtures and phases, and outages of the store.
+**Changed tests.** Independent readers found these less strict than before:
 
-## The first run on a GPU
+- `test_what_a_replaced_worker_saves_does_not_pass_for_whole` no longer has a replaced rank's count mended from the others'. That mending is what overwrote a rank's own rows.
+- Four of `tests/programs` need `--trust` in a new home, and `test_ordinary_data_resumes_unasked_in_a_new_home` carries no texts. Both follow from taking only numbers, and narrow promise 122.
+- `test_a_refused_start_keeps_the_seats` launches five hosts, and no longer covers a wrong port on three.
 
-With an H200, torch 2.11.0 and Python 3.12, `pytest -m '' tests/device -n 8` passed 94 of 96 tests of 0.5.0, and none failed.
-A limit of 330 s ended `cuda-backward` and `stand-in-map_reduce` of `test_neither_the_world_size_nor_a_fault_changes_the_model`, so allow 600.
-It needed wheels of backports.zstd, msgspec, pynacl, cffi, pycparser and setuptools, and `--no-build-isolation`. No machine was free for a second run.
+## What the fixes cost
 
-## A plan for the security holes, from reading alone
+| `main_job.py --state --refill`, in turns on 32 idle cores | Steps an hour | Peak memory, in MiB |
+| --- | --- | --- |
+| 1c1192f5 | 81,319; 81,557; 83,852 | 1,836 to 1,840 |
+| 87598a84 | 75,076; 81,003; 87,040 | 1,854 to 1,859 |
 
-- `run` makes a new `RUN/secret` at every start. The Slurm script keeps its secret in the home, and writes over the folder's.
-- A remembered `--checkpoint-dir` outside the run's folder is used only if the home notes that this user gave it, or with `--trust`.
-- Files with carried data get mode 600, since a token in a dict cannot be told from another text.
-- The rule for unsealed data waits for `carried`, which adds kinds of change. Of those, a `lambda` and a frame's operand can choose code, and must be refused.
+Of 13 scripts' checkpoints, 9 were within 10% of their size under 0.5.0. One grew by 19 MB, for a DataFrame that used to be lost.
+Not measured: a sharded job's weights are now held once for each worker, and every rank of a Trainer runs the whole evaluation. The figures of `benchmarks/large.py` are of one worker for each machine.
+`index --as-is` is one new option, so that a sound corpus always has a way in.
+
+## The GPU
+
+With an H200, torch 2.11.0 and Python 3.12, `pytest -m '' tests/device -n 8` passed 94 of 96 tests of 0.5.0, and none failed. A limit of 330 s ended the other two.
+It needed wheels of backports.zstd, msgspec, pynacl, cffi, pycparser and setuptools, and `--no-build-isolation`.
+The machine started in none of three later tries, so no fix has run on a GPU.

@@ -13,8 +13,8 @@ pytestmark = pytest.mark.slow
 def test_train_under_random_faults_gives_the_bits_of_backward(tmp_path, seed):
     plan = draw(seed, steps=60)
     struck = judge(tmp_path, plan)
-    if "--- change loops" not in (tmp_path / "struck" / "log").read_text():
-        # That fault was never sent: under `balance` the job can end, rightly, during an earlier
+    if not struck["change loops"]:
+        # That fault came too late: under `balance` the job can end, rightly, during an earlier
         # pause. A longer job meets the same faults at the same steps.
         struck = judge(tmp_path / "longer", plan | {"steps": 240})
     assert struck.total() > struck["change loops"] > 0

@@ -12,7 +12,7 @@ from itertools import chain, count
 from pathlib import Path
 
 from samestep.core.errors import UNWELCOME, Exit, UsageError
-from samestep.core.messages.status import Status
+from samestep.core.messages.status import TOO_FEW, Status
 from samestep.launcher.commands import Commands
 from samestep.launcher.handover import forget_company, heritages_for_run, refuse_ledgers_left_behind
 from samestep.launcher.logs import log_as
@@ -97,6 +97,7 @@ class _WholeJob(Supervisor):
         super().__init__(commands, fresh=fresh)
         self._spares, self._savers = spares, _agents_with_checkpoints(commands.folder)
         self._kept_out: set[int] = set()
+        self._dropped: Service | None = None  # The last agent that no other replaces.
 
     def first_agents(self) -> int:
         return min(self.commands.crew, _MOST_BLANKS)
@@ -122,9 +123,14 @@ class _WholeJob(Supervisor):
             if len(status.agents) < (least or status.wanted_machines) and status.state != "running":
                 return super().turned_away(service)
             self._spares -= 1  # Another on this host might fare the same, for ever.
+            self._dropped = service
         self._kept_out.add(self.agents.pop(service.number).number)
 
     def ensure_agents(self, machines: int) -> None:
+        if self._dropped:
+            status = self.client.report.status
+            if TOO_FEW in status.waiting_for and len(status.agents) >= len(self.agents):
+                return super().turned_away(self._dropped)
         numbers = (x for x in chain(self._savers, count()) if x not in self._kept_out)
         free = (number for number in numbers if number not in self.agents)
         while len(self.agents) < min(machines, MAX_LOCAL_MACHINES) + self._spares:

@@ -135,6 +135,7 @@ class Status(Struct, kw_only=True):
         return self.run + (not self.run_is_open)
 
 
+TOO_FEW = "more machines, since"  # A job has its least, and cannot run on so few.
 SPENT = "its run has ended"
 """All that a coordinator which is about to leave tells another host's new `launch`."""
 

@@ -19,6 +19,7 @@ from msgspec.structs import replace
 
 from samestep.core.entries import Machine, Policy
 from samestep.core.messages.agents import Heartbeat
+from samestep.core.messages.status import TOO_FEW
 from samestep.core.reduce.spec import spell
 from samestep.protocol.leader import seating
 from samestep.protocol.leader.bad_links import BadLinks
@@ -320,7 +321,7 @@ class Roster:
         if not members and not self._quiet and seating.may_improve(places):
             return "any further machines, to choose the spares among them"
         machines = _aligned(self._trimmed(places, goal, staying))
-        return f"more machines, since {why}" if (why := self.shortfall(machines)) else machines
+        return f"{TOO_FEW} {why}" if (why := self.shortfall(machines)) else machines
 
     def _trimmed(self, machines: list[Machine], size: int, staying: set[int]) -> list[Machine]:
         """Keeps `size` of the machines: first those that have the state, then a checkpoint."""
