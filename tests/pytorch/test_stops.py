@@ -65,13 +65,22 @@ def test_one_nan_is_named_with_its_step(shell, name, index, step):
             "first.register_buffer('bank', torch.zeros(1, 1), persistent=False)",
             "first.bank = torch.cat([first.bank, x]); x = x - first.bank.mean()",
         ),
-        ("first.calls = 0", "first.calls += 1; x = x * (first.calls > 25)"),
     ],
-    ids=["in place", "only grows", "acts late"],
+    ids=["in place", "only grows"],
 )
 def test_an_unsaved_value_that_feeds_the_loss_stops_the_job_after_a_kill(shell, before, forward):
     message = stop_message(shell, {"before": before, "forward": forward, "update": KILL}, code=4)
     assert "other bits" in message
+
+
+def test_a_count_that_acts_late_is_kept_through_a_kill(shell):
+    count = {"before": "first.calls = 0", "forward": "first.calls += 1; x = x * (first.calls > 25)"}
+    digests = set()
+    for folder, update in ("unbroken", SOUND["update"]), ("killed", KILL):
+        (shell.folder / "train.py").write_text(PROGRAM.format(**count, update=update))
+        shell.run("run", "--workers", 2, "--dir", folder, "train.py")
+        digests.add(shell.run("status", "--dir", folder, "--json").json["digest"])
+    assert len(digests) == 1 and (shell.folder / "died").exists()
 
 
 def test_a_value_that_no_proof_shows_is_rebuilt_by_recovering_from_the_origin(shell):
