@@ -223,7 +223,7 @@ DEPARTURE_BUGS = {
     "a notice ends the step": (Running._review_notices, " or not is_late", ""),
     "a leaver keeps its pieces": (departures._is_source, "bool(given) and", "False and"),
     "a leaver takes the last checkpoint": (departures.release, " or agent in awaited", ""),
-    "the last state leaves unsaved": (departures.review, " and keeps_state)", ")"),
+    "the last state leaves unsaved": (departures.review, " and _keeps_state(term, leaving)", ""),
 }
 
 LINK_BUGS = {

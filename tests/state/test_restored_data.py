@@ -766,7 +766,7 @@ def test_the_job_is_told_whether_the_step_function_reads_what_a_pass_changes(
         model = state["model"] = torch.nn.Sequential(Scale())
         model[0].factors, model[0].log = [1], []
     """
-    joined = "job.function = Body(model, lambda part: model(part).mean(), state, range(9))"
+    joined = "job.function = Body(model, lambda part: model(part).mean(), job.state, range(9))"
     assert (READ in program.write(before, inside, joined=joined).run().carried.names) == is_read
 
 

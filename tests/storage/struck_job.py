@@ -22,7 +22,7 @@ def die_during_a_save():
         with suppress(FileNotFoundError):
             size += path.stat().st_size
     with COUNTS.open("a") as counts:
-        print(len(list(FOLDER.iterdir())), size / state["w"].nbytes, file=counts)
+        print(len(list(FOLDER.glob("step-*"))), size / state["w"].nbytes, file=counts)
     os.kill(os.getpid(), signal.SIGKILL)
 
 

@@ -71,4 +71,7 @@ def test_faults_during_saves_leave_no_pile_of_files_or_blocks(shell):
         shell.until(lambda strikes=strikes: counts.read_text().count("\n") > strikes)
     job.process.terminate()
     job.ends_with(75)
-    assert max(map(float, counts.read_text().split())) <= 5
+    numbers = list(map(float, counts.read_text().split()))
+    # The first checkpoint, the two latest, and one whose save the last kill has left unrecorded.
+    assert max(numbers[::2]) <= 4
+    assert max(numbers[1::2]) <= 5
