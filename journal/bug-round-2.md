@@ -2,13 +2,15 @@
 
 ## Where it stands
 
-RESULT
+Of the 178 known cases, 170 hold, one has a check that cannot pass, and seven are open. 165 held in one run of all at d2989624, and the other five singly, after their fixes or with the Python or release that they need.
+Of the 327 cases of earlier rounds, 321 held at 9f16e6aa, before over half of the fixes. The other six could not run here, among them both with a real Slurm. Neither set was run again on the last code.
 
 | Open case | Class | Tried |
 | --- | --- | --- |
 | [lost-pass-counts-as-replayed-rest](bugs/lost-pass-counts-as-replayed-rest.md) | lost | A third design mended it, but left an old export and doubled a log, and was not kept |
 | [two-jobs-taken-for-one](bugs/two-jobs-taken-for-one.md) | wrong | Only weighed on paper |
 | [07-lone-survivor-drift-rest](bugs/07-lone-survivor-drift-rest.md) | wrong | Only weighed on paper |
+| [self-test-skipped-with-carried-data](bugs/self-test-skipped-with-carried-data.md) | wrong | A fix stopped correct jobs, and was taken back |
 | [pool-waits-for-a-keeper](bugs/pool-waits-for-a-keeper.md) | hang | No |
 | [own-export-taken-for-edit-rest](bugs/own-export-taken-for-edit-rest.md), `output-taken-for-a-lost-effect-rest` | stop | No |
 
@@ -20,7 +22,7 @@ The open cases run from `tests/open/test_cases.py`, which is skipped where they 
 
 ## Next
 
-- **Lost or wrong, with a fix left to try:** the three cases above, `releases-partial-checkpoint-trusted`, `deep-item-restored-as-a-copy`, `unseen-data-lost-at-resume`, `donor-lacks-the-change`,
+- **Lost or wrong, with a fix left to try:** the first four cases above, `releases-partial-checkpoint-trusted`, `deep-item-restored-as-a-copy`, `unseen-data-lost-at-resume`, `donor-lacks-the-change`,
   `guarded-call-taken-for-harmless`, `skipped-loop-has-one-state`, `single-change-taken-for-a-fault`, what [the whole restore](whole-restore.md) leaves silent, and a kept rank at a shrink outside a pool.
 - **Six of 1,700 seeds of the simulator's `launches` lose commits,** all with no shared folder. Seeds 324, 1093, 1453 and 1523 put three empty disks first, and 1218 and 1449 launch a majority of an earlier set.
   In 324 and 1523 a later host has the ledger, which a real launch should refuse. That was not run. The ledger's model checker knows no seats or epochs yet.
@@ -29,7 +31,9 @@ The open cases run from `tests/open/test_cases.py`, which is skipped where they 
   Credentials are known by name, so a restore puts a stale `PRIVATE_KEY` back.
 - **Issue 58's** known issues on audits, and its simulator that leaves a fault in place, were not begun. Nor were items 2, 4 and 5 of issue 59.
 - **Leads:** `Session._donate` within a step function that shifts the state; a rerun that inherits `--recover lossy`; `Tenancy._lock` after a new mount; a leader that is lost while a checkpoint is copied;
-  an optimizer that is replaced inside a wrapper; `prepare=` dropping layouts and sharing; a resume that drops one of three seats' hosts being refused.
+  an optimizer that is replaced inside a wrapper; `prepare=` dropping layouts and sharing; a resume that drops one of three seats' hosts being refused;
+  a `resize` after `run` has dropped an agent; a corpus that hangs and gets sound machines turned away.
+- **No independent test has tried** the fixes for the last three rows of the next table.
 
 ## Independent tests
 
@@ -42,7 +46,7 @@ The open cases run from `tests/open/test_cases.py`, which is skipped where they 
 | Security, and a pool's exports | Their fixes | 8 | Four finds got past the new rule. All eight are mended, and no independent test has tried again |
 | Checkpoints and commands | Their fixes | 4 | Nine runs with drains and shrinks, and five upgrades |
 | State and Trainer | Their fixes | 3 | 24 resumed programs, and 11 comparisons of Trainers |
-FINAL
+| Elections, seats and pools, with a checker | 4e778c9a and ed1fec39 | 1 | 11 jobs of 300 steps with about 130 faults, against NumPy. The record bears on about 45 promises, some in part, and so not on every one |
 
 About twenty of the finds were caused by the round's own fixes. The commonest cause was a fix that guessed from the source which data to leave out or to put back.
 
@@ -51,6 +55,14 @@ About twenty of the finds were caused by the round's own fixes. The commonest ca
 - `test_what_a_replaced_worker_saves_does_not_pass_for_whole` no longer has a replaced rank's count mended from the others'. That mending is what overwrote a rank's own rows.
 - Four of `tests/programs` need `--trust` in a new home, and `test_ordinary_data_resumes_unasked_in_a_new_home` carries no texts. Both follow from taking only numbers, and narrow promise 122.
 - `test_a_refused_start_keeps_the_seats` launches five hosts, and no longer covers a wrong port on three.
+- The Trainer whose callback keeps `log_history` resumes on as many workers, since its shrink exits 2. That has no expected failure yet.
+
+CI then showed three fault tests to be wrong:
+
+- `test_faults_during_saves_leave_no_pile_of_files_or_blocks` allowed five entries, of which two were folders. A sound job can have four files: the first checkpoint, the two latest, and the last kill's unrecorded one, which the next save removes.
+  Under load, 0.5.0 had that in 1 run of 8, and this code in 2 of 8. The test now allows four files, which is one more. Its limit on bytes is the same.
+- `test_train_under_random_faults_gives_the_bits_of_backward` failed if the job ended, rightly, just as its stop was sent. It now runs its longer job then too.
+- The case "acts late" of `tests/pytorch/test_stops.py` wanted exit 4 of a counter that is now kept. It requires the unbroken run's digest.
 
 ## What the fixes cost
 
