@@ -57,12 +57,12 @@ About twenty of the finds were caused by the round's own fixes. The commonest ca
 - `test_a_refused_start_keeps_the_seats` launches five hosts, and no longer covers a wrong port on three.
 - The Trainer whose callback keeps `log_history` resumes on as many workers, since its shrink exits 2. That has no expected failure yet.
 
-CI then showed three fault tests to be wrong:
+CI then showed three fault tests to be wrong, and an independent reader agreed:
 
 - `test_faults_during_saves_leave_no_pile_of_files_or_blocks` allowed five entries, of which two were folders. A sound job can have four files: the first checkpoint, the two latest, and the last kill's unrecorded one, which the next save removes.
   Under load, 0.5.0 had that in 1 run of 8, and this code in 2 of 8. The test now allows four files, which is one more. Its limit on bytes is the same.
 - `test_train_under_random_faults_gives_the_bits_of_backward` failed if the job ended, rightly, just as its stop was sent. It now runs its longer job then too.
-- The case "acts late" of `tests/pytorch/test_stops.py` wanted exit 4 of a counter that is now kept. It requires the unbroken run's digest.
+- The case "acts late" of `tests/pytorch/test_stops.py` wanted exit 4 of a counter that is now kept. It requires the unbroken run's digest, so no test now has unsaved data that acts late.
 
 ## What the fixes cost
 

@@ -6,8 +6,10 @@
 
 **Cause.** The coordinators get SIGTERM together, and two may elect once more before they exit. Any unmarked ledger of an earlier term counted as given up.
 
-**Fix.** It must also lack more than the halt, as one that has missed a run does.
+**Fix.** A launcher that has all the coordinators ends followers first, until a bare majority is left. That cannot elect once its leader has gone.
 
-**Test.** `test_a_ledger_that_missed_only_an_election_at_the_exit_counts`.
+**A failed attempt.** I first let a ledger of an earlier term count if it was as long as the newest. An independent test lost 25 commits through that: a host that is killed just after a launch's election has the same positions.
 
-**Cost.** None.
+**Test.** The one above, which meets the race only now and then. None forces it yet.
+
+**Cost.** The exit takes one coordinator's exit longer.

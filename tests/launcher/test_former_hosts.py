@@ -2,7 +2,6 @@
 
 import errno
 import shutil
-from types import SimpleNamespace
 
 import pytest
 
@@ -11,7 +10,6 @@ from samestep.client import NoLeader
 from samestep.core.errors import UsageError
 from samestep.launcher import handover
 from samestep.launcher.run_folder import RunFolder
-from samestep.protocol.consensus.messages import Position
 from tests.launcher.hosts import Hosts, entries_in, steps_in
 from tests.launcher.test_histories import SHARED, ledgers, run_without
 
@@ -202,19 +200,3 @@ def test_a_full_disk_leaves_no_older_mark_on_a_ledger(tmp_path, monkeypatch):
     monkeypatch.setattr("samestep.storage.company.write_durably", full)
     handover.note_company(home, [0], ["a:1", "b:2", "c:3"])
     assert (tmp_path / "coordinator-0/samestep.coordinators").read_text() == "a:1,b:2,c:3"
-
-
-@pytest.mark.parametrize(("length", "suffices"), [(32, True), (31, True), (29, False)])
-def test_a_ledger_that_missed_only_an_election_at_the_exit_counts(
-    tmp_path, monkeypatch, length, suffices
-):
-    positions = {"coordinator-0": Position(5, 32), "coordinator-2": Position(4, length)}
-    for name in positions:
-        (tmp_path / name).mkdir()
-
-    def read_log(folder):
-        return SimpleNamespace(position=positions[folder.name], database_id=folder.name.encode())
-
-    monkeypatch.setattr(handover, "read_log", read_log)
-    found = handover.heritages(RunFolder(tmp_path), [0], ["a:1", "b:2", "c:3"], None)
-    assert found[0].suffices == suffices

@@ -21,8 +21,9 @@ def die_during_a_save():
     for path in FOLDER.rglob("*.*"):
         with suppress(FileNotFoundError):
             size += path.stat().st_size
+    files = {each.name for each in FOLDER.iterdir()} - {"blocks", "programs"}
     with COUNTS.open("a") as counts:
-        print(len(list(FOLDER.glob("step-*"))), size / state["w"].nbytes, file=counts)
+        print(len(files), size / state["w"].nbytes, file=counts)
     os.kill(os.getpid(), signal.SIGKILL)
 
 

@@ -57,11 +57,9 @@ def heritages(
             if (log := read_log(folder)).position.term:
                 logs[folder] = read_company(folder), log.position, log.database_id.hex()
     # Ledgers of 0.3.0 have no marks. One that its host gave up there is of an earlier term.
-    # So is one that missed an election while `run` exited, but that lacks at most the halt.
-    unmarked = [at for company, at, _ in logs.values() if not company]
+    newest = max((at.term for company, at, _ in logs.values() if not company), default=0)
     for folder, (company, position, name) in logs.items():
-        is_behind = any(position.term < x.term and position.length + 1 < x.length for x in unmarked)
-        if not company and is_behind:
+        if not company and position.term < newest:
             logs[folder] = LEFT_OUT, position, name
     is_exempt = bool(logs) and (home.is_adopted() or _is_shared(shared))
     remedy = storable(adoption.command(home.path))

@@ -232,9 +232,15 @@ class Supervisor(ABC):
             return _NOTICE_S if halt and agent.agent_id else 0.0
 
         await asyncio.gather(*(self._see_off(x, time_for(x)) for x in self.agents.values()))
-        for service in self._coordinators:
-            service.signal(signal.SIGTERM)
-        await asyncio.gather(*(self._see_off(x, _EXIT_S) for x in self._coordinators))
+        # Without its leader, the bare majority that goes last cannot elect. An election would leave
+        # ledgers of two terms, and the older would count as left out at the next launch.
+        seats, leader = self.commands.addresses, self.client.report.leader
+        are_all_here = len(self._coordinators) == len(seats)
+        followers = [x for x in self._coordinators if are_all_here and seats[x.number] != leader]
+        for services in followers[: len(seats) // 2], self._coordinators:
+            for service in services:
+                service.signal(signal.SIGTERM)
+            await asyncio.gather(*(self._see_off(x, _EXIT_S) for x in services))
 
     async def _see_off(self, service: Service, limit_s: float) -> None:
         give_up = self._now() + limit_s
