@@ -234,9 +234,10 @@ class Supervisor(ABC):
         await asyncio.gather(*(self._see_off(x, time_for(x)) for x in self.agents.values()))
         # Without its leader, the bare majority that goes last cannot elect. An election would leave
         # ledgers of two terms, and the older would count as left out at the next launch.
-        seats, leader = self.commands.addresses, self.client.report.leader
+        seats, known = self.commands.addresses, end.status.coordinators if end.status else ()
+        following = {each.address for each in known if not each.leader}
         are_all_here = len(self._coordinators) == len(seats)
-        followers = [x for x in self._coordinators if are_all_here and seats[x.number] != leader]
+        followers = [x for x in self._coordinators if are_all_here and seats[x.number] in following]
         for services in followers[: len(seats) // 2], self._coordinators:
             for service in services:
                 service.signal(signal.SIGTERM)
