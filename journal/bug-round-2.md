@@ -26,8 +26,6 @@ The open cases run from `tests/open/test_cases.py`, which is skipped where they 
   `guarded-call-taken-for-harmless`, `skipped-loop-has-one-state`, `single-change-taken-for-a-fault`, what [the whole restore](whole-restore.md) leaves silent, and a kept rank at a shrink outside a pool.
 - **Six of 1,700 seeds of the simulator's `launches` lose commits,** all with no shared folder. Seeds 324, 1093, 1453 and 1523 put three empty disks first, and 1218 and 1449 launch a majority of an earlier set.
   In 324 and 1523 a later host has the ledger, which a real launch should refuse. That was not run. The ledger's model checker knows no seats or epochs yet.
-- **`test_a_short_soak` failed once in three runs of CI, and the cause is not known.** Its digests and files were equal, and `verify` passes its folder, so it must have been the check for growth. The test keeps no output.
-  Three more soaks under load were flat, as was one of 0.5.0. The likeliest cause is the count of processes, whose medians ranged from 18 to 23 against a slack of 6. The test is unchanged.
 - **Security:** `flood-delays-start`, `stranger-takes-name-or-lock` and `harmless-data-needs-a-seal` were not tried. The leads are an `agent` or a `stop` that follows a stranger's ledger to a store,
   a `run.json` that names the user's secret for a stranger's coordinators, unbounded settings of libraries in unsealed data, and the seal's key in `/proc/self/environ`.
   Credentials are known by name, so a restore puts a stale `PRIVATE_KEY` back.
@@ -65,6 +63,9 @@ CI then showed three fault tests to be wrong, and an independent reader agreed:
   Under load, 0.5.0 had that in 1 run of 8, and this code in 2 of 8. The test now allows four files, which is one more. Its limit on bytes is the same.
 - `test_train_under_random_faults_gives_the_bits_of_backward` failed if the job ended, rightly, just as its stop was sent. It now runs its longer job then too.
 - The case "acts late" of `tests/pytorch/test_stops.py` wanted exit 4 of a counter that is now kept. It requires the unbroken run's digest, so no test now has unsaved data that acts late.
+
+`test_a_short_soak` once took an agent's threads, 35, 11, 12 and 36 by quarter, for a leak. A resize had made that agent start again, and its fixed pool came later.
+The base is now the higher of the first two quarters, which is the same for anything that only grows.
 
 ## What the fixes cost
 
