@@ -66,6 +66,7 @@ CI then showed three fault tests to be wrong, and an independent reader agreed:
 
 `test_a_short_soak` once took an agent's threads, 35, 11, 12 and 36 by quarter, for a leak. A resize had made that agent start again, and its fixed pool came later.
 The base is now the higher of the first two quarters, which is the same for anything that only grows.
+An independent reader judged the old check probably wrong, and the new one less strict after a fall: 35, 11, 25 and 40 would pass. It should instead compare only samples of one warm process.
 
 ## What the fixes cost
 
