@@ -64,9 +64,8 @@ CI then showed three fault tests to be wrong, and an independent reader agreed:
 - `test_train_under_random_faults_gives_the_bits_of_backward` failed if the job ended, rightly, just as its stop was sent. It now runs its longer job then too.
 - The case "acts late" of `tests/pytorch/test_stops.py` wanted exit 4 of a counter that is now kept. It requires the unbroken run's digest, so no test now has unsaved data that acts late.
 
-`test_a_short_soak` once took an agent's threads, 35, 11, 12 and 36 by quarter, for a leak. A resize had made that agent start again, and its fixed pool came later.
-The base is now the higher of the first two quarters, which is the same for anything that only grows.
-An independent reader judged the old check probably wrong, and the new one less strict after a fall: 35, 11, 25 and 40 would pass. It should instead compare only samples of one warm process.
+**`test_a_short_soak` can fail now and then, and is not mended.** In one of six runs it took an agent's threads, 35, 11, 12 and 36 by quarter, for a leak. That agent had started again, and its fixed pool probably came later.
+Taking the higher of the first two quarters as the base was tried and taken back, since an independent reader found it less strict. The check should compare only samples of one warm process.
 
 ## What the fixes cost
 

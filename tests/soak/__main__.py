@@ -35,15 +35,12 @@ def measure(job):
 
 
 def stays_flat(samples):
-    """Prints each quarter's median. The first quarter warms up, so the second is the base.
-
-    The first serves if it is higher, as when a resize has had the agent start again, cold.
-    """
+    """Prints each quarter's median. The first quarter warms up, so the second is the base."""
     flat, quarter = True, len(samples) // 4
     for name, unit in samples[0]:
         values = [sample[name, unit] for sample in samples]
         medians = [median(values[i * quarter : (i + 1) * quarter]) for i in range(4)]
-        grew = medians[3] > max(medians[:2]) + SLACK[unit]
+        grew = medians[3] > medians[1] + SLACK[unit]
         flat &= not grew
         print(f"{name:14}{unit:12}", *(f"{each:6.0f}" for each in medians), "GREW" * grew)
     return flat
