@@ -2,7 +2,6 @@
 
 import argparse
 import itertools
-import json
 import random
 import shutil
 import signal
@@ -16,7 +15,7 @@ from . import check, kept, network, workload
 from .cluster import Broken, Cluster
 from .nemesis import NOT_IN_VARIED, ON_REQUEST, WEIGHTS, Nemesis
 from .observer import SAMESTEP
-from .records import Recorder, Twin
+from .twin import run_twin
 
 WORKER = Path(__file__).with_name("worker.py")
 # Steps in the time of a varied one.
@@ -75,19 +74,6 @@ def end_by_break(cluster, nemesis, rng, pace):
         nemesis.storm()
         nemesis.settle()
         cluster.wait_for_finish()
-
-
-def run_twin(cluster, folder, pace):
-    """With fixed slots, a run without faults has the same digest at any world size."""
-    for trap in cluster.traps.iterdir():
-        trap.unlink()
-    program = [*cluster.program, "--steps", cluster.steps, "--records", folder / "twin-records"]
-    program += ["--no-balance", "--stall-every", 0]
-    run = [*SAMESTEP, "run", "--workers", "4", "--dir", folder / "twin", *map(str, program)]
-    subprocess.run(run, check=True, capture_output=True, timeout=60 + cluster.steps / 5 / pace)
-    status = [*SAMESTEP, "status", "--json", "--dir", folder / "twin"]
-    answer = json.loads(subprocess.check_output(status))
-    Recorder(cluster.records, "twin")(Twin(answer["committed_steps"], answer["digest"]))
 
 
 def run_calmly(cluster, pace):
@@ -189,7 +175,7 @@ def main():
         kept.record(cluster.records, cluster.saved, cluster.steps, keep_every, name_every)
         kept.record_metrics(cluster.records, folder, cluster.steps)
     if finished and slots:
-        run_twin(cluster, folder, PACE[args.mix])
+        run_twin(cluster, folder)
     rules = {"finished": finished, "calm": args.calm, "same_size": args.same_size}
     if not (check.report(cluster.records, **rules) and finished):
         sys.exit(f"Logs are in {folder}. Again: python -m {__package__} {' '.join(sys.argv[1:])}")

@@ -5,7 +5,6 @@ real processes do not repeat their timing, so a failed run keeps its folder.
 """
 
 import argparse
-import os
 import shutil
 import subprocess
 import sys
@@ -13,37 +12,14 @@ import tempfile
 import time
 from contextlib import closing
 from pathlib import Path
-from statistics import median
 
 from samestep.core.errors import Exit
 
-from ..faults.cluster import SAMESTEP, Cluster, stat
+from ..faults.cluster import SAMESTEP, Cluster
+from .growth import measure, stays_flat
 from .storm import DEADLINE_S, ELDERS, MACHINE_TIMEOUT_S, POOL, Storm
 
 PROGRAM = {"slots": 12, "steps": 10**9, "records": 1009, "batch": 100}
-SLACK = {"MiB": 8, "descriptors": 16, "threads": 6, "processes": 6}  # For a burst's leftovers.
-
-
-def measure(job):
-    found = {("all", "processes"): len(job.descendants())}
-    for name in ELDERS:
-        pid = job.processes[name].pid
-        found[name, "MiB"] = int(stat(pid)[21]) * os.sysconf("SC_PAGESIZE") / 2**20
-        found[name, "descriptors"] = len(os.listdir(f"/proc/{pid}/fd"))
-        found[name, "threads"] = int(stat(pid)[17])
-    return found
-
-
-def stays_flat(samples):
-    """Prints each quarter's median. The first quarter warms up, so the second is the base."""
-    flat, quarter = True, len(samples) // 4
-    for name, unit in samples[0]:
-        values = [sample[name, unit] for sample in samples]
-        medians = [median(values[i * quarter : (i + 1) * quarter]) for i in range(4)]
-        grew = medians[3] > medians[1] + SLACK[unit]
-        flat &= not grew
-        print(f"{name:14}{unit:12}", *(f"{each:6.0f}" for each in medians), "GREW" * grew)
-    return flat
 
 
 def outcome(job):

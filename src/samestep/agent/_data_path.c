@@ -7,6 +7,8 @@
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 
+#include <sys/prctl.h>
+
 #include "_engine.h"
 
 #include "_chunks.h"
@@ -58,6 +60,7 @@ static PyObject *py_serve(PyObject *module, PyObject *args) {
     int index = -1;
     if (!PyArg_ParseTuple(args, "O&|i", as_engine, &engine, &index)) return NULL;
     PyEval_SaveThread();
+    prctl(PR_SET_NAME, "samestep-data");
     if (index < 0) add_for_ever(engine);
     else serve_for_ever(&engine->threads[index]);
     return NULL;
