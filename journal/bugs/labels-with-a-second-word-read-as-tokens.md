@@ -11,5 +11,5 @@ And the largest file of each side must have about the same shares of the bytes 0
 
 **Test.** `test_a_column_of_any_size_shows_in_a_name_or_its_values` in `tests/data/test_not_tokens.py`.
 
-**Cost.** `drug_labels.bin` beside `tokens.bin` needs its files named, as in 0.5.0. `summary_labels.npy` beside
-`articles.npy` still passes if it holds plain tokens and has an unrelated size, since nothing tells it from `drug_labels`.
+**Cost.** `drug_labels.bin` beside `tokens.bin` needs its files named, as in 0.5.0. For `summary_labels.npy` beside
+`articles.npy`, see [the later fix](unnamed-labels-taken-for-tokens.md).

@@ -12,4 +12,4 @@ are compared, without their folders and also without a prefix or suffix that all
 **Test.** `test_halves_show_in_any_order_and_under_any_affix` in `tests/data/test_tar_columns.py`.
 
 **Cost.** A corpus with such archives is read once more, with its keys in memory. JPG and PNG tars that reuse keys
-need their files named, because images and masks look just so. Halves that share a recurring extension still pass.
+need their files named, because images and masks look just so. See also [halves that share an extension](tar-halves-share-an-extension.md).

@@ -30,8 +30,8 @@ def test_a_mask_that_the_shell_has_named_is_refused_too(corpus, indexed):
 
 def test_tokens_after_long_padding_are_no_mask(corpus, indexed):
     np.save(corpus / "a.npy", TOKENS)
-    np.save(corpus / "b.npy", np.concatenate([np.ones((400, 256), TOKENS.dtype), TOKENS]))
-    assert indexed().records == 480
+    np.save(corpus / "b.npy", np.concatenate([np.ones((400, 256), TOKENS.dtype), TOKENS[:30]]))
+    assert indexed().records == 470
 
 
 def test_a_chromosome_that_begins_with_17_million_unknown_bases_is_no_mask(corpus, indexed):
@@ -49,8 +49,8 @@ def test_bytes_in_long_rows_whose_padding_has_two_equal_halves(corpus, indexed):
 
 def test_the_name_of_a_language_is_no_column(corpus, indexed):
     np.save(corpus / "Python.npy", TOKENS)
-    np.save(corpus / "TypeScript.npy", TOKENS + 1)
-    assert indexed().records == 80
+    np.save(corpus / "TypeScript.npy", TOKENS[10:])
+    assert indexed().records == 70
 
 
 @pytest.mark.parametrize(
@@ -160,7 +160,7 @@ def test_a_table_at_the_start_of_one_file_does_not_decide_its_width(put, indexed
 @pytest.mark.parametrize("name", ["crawl/segment-0", "drug_labels", "full_length_papers"])
 def test_a_word_in_a_name_makes_no_column(put, indexed, name):
     tokens = TOKENS.astype("uint16")
-    put({"books.bin": tokens.tobytes(), f"{name}.bin": tokens[:30].tobytes()})
+    put({"books.bin": tokens.tobytes(), f"{name}.bin": tokens[10:].tobytes()})
     assert indexed(dtype="uint16", window=256).records == 70
 
 
@@ -218,3 +218,48 @@ def test_zeros_are_a_shard_if_so_named_and_of_their_own_size(corpus, indexed, na
         with pytest.raises(DataError, match=r"as a mask does.*--as-is"):
             indexed()
     assert indexed(as_is=is_mask).records == 40 + rows
+
+
+def documents(count, length):
+    rows = np.random.default_rng(length).zipf(1.2, (count, length)) % 50_000 + 3
+    return np.concatenate([[*row[: length - at % 7], 2] for at, row in enumerate(rows)])
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "sign"),
+    [
+        (TOKENS, np.where(MASK, TOKENS[::-1], -100)[:15], "-100"),
+        (TOKENS, TOKENS[:15] % 60, "classes"),
+        (TOKENS, np.tile(np.arange(4000), 3), "positions"),
+        (TOKENS, np.cumsum(TOKENS[0]), "offsets"),
+        (TOKENS, TOKENS.ravel()[1:9000], "same tokens"),
+        (TOKENS, np.where(MASK, TOKENS, 0), "same tokens"),
+        (TOKENS, TOKENS[::-1, :77], "40 rows"),
+        (documents(50, 200), documents(50, 37), "50 documents"),
+    ],
+    ids=range(8),
+)
+def test_a_column_shows_in_its_contents_under_any_name(corpus, indexed, first, second, sign):
+    np.save(corpus / "articles", first)
+    np.save(corpus / "extra", second)
+    with pytest.raises(UsageError, match=f"(?s)several kinds.*{sign}"):
+        indexed(window=8)
+    records = (first.size + second.size) // 8
+    assert indexed(window=8, as_is=True).records == records
+    assert indexed(*corpus.iterdir(), window=8).records == records
+
+
+def test_corpora_of_other_subjects_and_even_shards_are_no_columns(corpus, indexed):
+    for name, count, length in ("books-0", 50, 200), ("books-1", 50, 90), ("news", 70, 37):
+        np.save(corpus / name, documents(count, length))
+    for name, rows in ("chat", TOKENS[:17]), ("mail", TOKENS[17:]):
+        np.save(corpus / name, np.where(np.arange(256) < 12, rows, 0))
+    assert len(indexed(window=8).sources[0].counts) == 5
+
+
+def test_an_array_that_is_named_for_labels_needs_a_choice_whatever_it_holds(corpus, indexed):
+    np.save(corpus / "articles", TOKENS)
+    np.save(corpus / "summary_labels", TOKENS[25:])
+    with pytest.raises(UsageError, match="several kinds"):
+        indexed()
+    assert indexed(as_is=True).records == 55

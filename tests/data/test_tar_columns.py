@@ -8,10 +8,10 @@ import pytest
 from samestep.core.errors import UsageError
 
 
-def pack(path, extension, keys, first=()):
+def pack(path, extensions, keys, first=()):
     path.parent.mkdir(exist_ok=True)
     with tarfile.open(path, "w:gz" if path.suffix == ".gz" else "w") as archive:
-        for name in (*first, *(f"{key}.{extension}" for key in keys)):
+        for name in (*first, *(f"{key}.{each}" for key in keys for each in extensions.split())):
             member = tarfile.TarInfo(name)
             member.size = len(bytes(path))
             archive.addfile(member, io.BytesIO(bytes(path)))
@@ -26,11 +26,42 @@ def test_halves_of_samples_in_two_folders_need_a_choice(corpus, indexed, name):
     assert indexed(corpus / "a", corpus / "b").records == 9
 
 
-@pytest.mark.parametrize(("extension", "keys"), [("jpg", range(5)), ("png", range(5, 10))])
-def test_archives_may_reuse_keys_or_differ_in_extensions(corpus, indexed, extension, keys):
+@pytest.mark.parametrize(
+    ("name", "extension", "keys"),
+    [("a/1", "jpg", range(5)), ("b/0", "jpg", range(8)), ("b/0", "png", range(5, 10))],
+)
+def test_archives_may_reuse_keys_or_differ_in_extensions(corpus, indexed, name, extension, keys):
     pack(corpus / "a/0.tar", "jpg", range(5))
-    pack(corpus / "b/0.tar", extension, keys)
-    assert indexed().records == 10
+    pack(corpus / f"{name}.tar", extension, keys)
+    assert indexed().records == 5 + len(keys)
+
+
+@pytest.mark.parametrize(
+    "halves",
+    [
+        [("0", "{}", "jpg json"), ("1", "{}", "cls json")],
+        [("0", "{}", "jpg json"), ("1", "{}", "json")],
+        [("0", "images/{}", "png"), ("1", "masks/{}", "png")],
+        [("0", "img_{}", "png"), ("1", "mask_{}", "png")],
+        [("noisy/0", "{}", "wav"), ("clean/0", "{}", "wav")],
+    ],
+)
+def test_halves_that_share_an_extension_need_a_choice(corpus, indexed, halves):
+    for way, (name, key, extensions) in zip((1, -1), halves, strict=True):
+        pack(corpus / f"{name}.tar", extensions, map(key.format, range(99)[::way]))
+    with pytest.raises(UsageError, match="members of the same samples"):
+        indexed()
+    assert indexed(as_is=True).records == 198
+
+
+def test_series_of_archives_are_compared_as_wholes(corpus, indexed):
+    for shard in range(3):
+        pack(corpus / f"large/{shard}.tar", "jpg", range(40 * shard, 40 * shard + 40))
+    pack(corpus / "small/0.tar", "jpg", range(40))
+    assert indexed().records == 160
+    pack(corpus / "small/1.tar", "jpg", range(40, 120))
+    with pytest.raises(UsageError, match="members of the same samples"):
+        indexed()
 
 
 @pytest.mark.parametrize("ending", ["tar", "tar.gz"])

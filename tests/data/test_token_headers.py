@@ -113,7 +113,7 @@ def test_bare_tokens_that_look_like_a_header_by_chance(corpus, indexed):
     (corpus / "chance.bin").write_bytes(b"WORD" + TOKENS[2:].astype(np.uint16).tobytes())
     assert indexed(dtype="uint16", window=1200, header_bytes=0).records == 1
     for number in range(20):
-        (TOKENS + number).astype(np.uint16).tofile(corpus / f"{number}.bin")
+        (TOKENS + number + 1).astype(np.uint16).tofile(corpus / f"{number}.bin")
     assert indexed(dtype="uint16", window=1200).records == 21
 
 

@@ -50,7 +50,7 @@ def index(
     as_is: Annotated[
         bool,
         typer.Option(
-            "--as-is", help="Take tokens that only look like another type, and tars' long padding."
+            "--as-is", help="Take token files and tars that only look wrong, or like columns."
         ),
     ] = False,
     columns: Annotated[

@@ -21,7 +21,7 @@ from msgspec.structs import replace
 from samestep.core.errors import DataError, UsageError
 from samestep.data import compression, formats, pool, whereabouts
 from samestep.data.block_plan import choose_blocks, choose_ranges
-from samestep.data.discovery import Found, discover
+from samestep.data.discovery import OF_TOKENS, Found, discover, token_columns
 from samestep.data.discovery.selection import INDEX_SUFFIX
 from samestep.data.draft import Draft, copy_name
 from samestep.data.formats.base import Format, NeedsCopy, Scan, Unsound
@@ -88,7 +88,7 @@ def build(
     """Index files and folders and save their manifest. The options are `samestep index`'s."""
     check_replaceable(output)
     watcher, jobs = watcher or Watcher(), jobs or len(os.sched_getaffinity(0))
-    found = discover(paths, format=format, include=include, exclude=exclude, jobs=jobs)
+    found = discover(paths, format=format, include=include, exclude=exclude, as_is=as_is, jobs=jobs)
     watcher.found(found)
     chosen = tuple(dict.fromkeys(columns)) or None
     asked = Layout(
@@ -104,6 +104,8 @@ def build(
         surveyor = formats.load(replace(asked, partitions=tuple(keys)))
     inputs = survey_all(found.paths, surveyor, jobs)
     scanner = surveyor.for_corpus(inputs)
+    if found.format in OF_TOKENS and not as_is:
+        token_columns.check(found.selection, inputs, jobs)
     target = Path(os.path.realpath(output))
     folder = target.with_name(target.name + INDEX_SUFFIX)
     try:

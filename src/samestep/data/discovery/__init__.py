@@ -16,6 +16,8 @@ from samestep.data.discovery.selection import Selection, in_order
 from samestep.data.manifest import StrPath
 from samestep.data.partitions import Values, partitions_of
 
+OF_TOKENS = "tokens", "megatron"
+
 
 @dataclass(frozen=True)
 class Found:
@@ -26,6 +28,7 @@ class Found:
     """Each file that is not data, with a reason that follows the words "left out"."""
     partitions: list[Values]
     """For each file, the columns that its folders add if it is a table."""
+    selection: Selection
 
 
 def discover(
@@ -34,6 +37,7 @@ def discover(
     format: str | None,
     include: Sequence[str],
     exclude: Sequence[str],
+    as_is: bool,
     jobs: int,
 ) -> Found:
     selection = Selection(paths, include, exclude)
@@ -52,13 +56,13 @@ def discover(
     repeats.check(selection)
     if format == "jsonl":
         json_shapes.check(selection, jobs)
-    if format == "tar":
+    if format == "tar" and not as_is:
         tar_columns.check(selection, jobs)
-    if format in ("tokens", "megatron"):
+    if format in OF_TOKENS and not as_is:
         splits.check_columns(selection)
     logged = {path: values for each, _ in described for path, values in each.partitions.items()}
     partitions = partitions_of(selection.root, files, logged)
-    return Found(selection.root, format, files, left_out, partitions)
+    return Found(selection.root, format, files, left_out, partitions, selection)
 
 
 def _no_data(selection: Selection, left_out: dict[str, str]) -> UsageError:

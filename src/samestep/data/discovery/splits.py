@@ -4,11 +4,13 @@ import os
 import re
 from bisect import bisect_left
 from collections import defaultdict
+from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from functools import cache
+from typing import TypeVar
 
 from samestep.data import compression
 from samestep.data.discovery import endings
-from samestep.data.discovery.selection import Selection
+from samestep.data.discovery.selection import Selection, in_order
 from samestep.data.formats.token_types import are_spread_alike
 
 # The words that Hugging Face's `datasets` knows, and two more.
@@ -19,7 +21,8 @@ WORDS = {
 }
 # What a tokenizer gives beside the tokens, in arrays of the same type and shape.
 COLUMN = re.compile(r"\b(label|target|position|segment|token type|type id|offset|length)s?\b")
-OF_DOCUMENTS = re.compile(r"\b(offset|length)s?( bin| npy)?$")
+# `np.save` writes one column to a file. A corpus about labels is rarely stored so.
+SURE_COLUMN = re.compile(r"\b(offset|length)s?( bin| npy)?$|\b(label|target)s?\b.* npy$")
 ROLE = re.compile(
     r"(id|token|input|output|source|src|tgt|encoder|decoder|[cm]?lm|class|feature|[xy])s?"
 )
@@ -28,6 +31,9 @@ ANY_WORD = re.compile("|".join(WORDS), re.IGNORECASE)
 WORD_BREAK = re.compile(r"[\W_]+|(?<=[a-z])(?=[A-Z])")
 SHARD = re.compile(r"(.*?)[-_.]?\d+[-_]of[-_](\d+)")
 HUB_SHARD = re.compile(r"/data/\w+(\.\w+)*-\d{5}-of-\d{5}[^/]*$")
+NEIGHBOURS = 8  # A table has few columns, and their names sort near one another.
+
+T = TypeVar("T")
 
 
 def check(selection: Selection) -> None:
@@ -56,6 +62,24 @@ def check_columns(selection: Selection) -> None:
             selection.ask_to_choose("arrays of several kinds, by their names", parts)
 
 
+def words_of(name: str) -> tuple[str, ...]:
+    """The shards of one series have the same."""
+    return _parse(compression.without_suffix(name))[1]
+
+
+def grouped(paths: Iterable[str], key: Callable[[str], Hashable]) -> list[tuple[str, ...]]:
+    groups = defaultdict(list)
+    for path in in_order(paths):
+        groups[key(path)].append(path)
+    return list(map(tuple, groups.values()))
+
+
+def neighbours(series: Sequence[T]) -> Iterator[tuple[T, T]]:
+    """The pairs that may be columns of one table."""
+    for at, one in enumerate(series, start=1):
+        yield from ((one, other) for other in series[at : at + NEIGHBOURS])
+
+
 def _may_be_a_column(selection: Selection, part: set[str], others: set[str]) -> bool:
     """Whether anything but one word suggests that these files describe the others.
 
@@ -76,7 +100,7 @@ def _may_be_a_column(selection: Selection, part: set[str], others: set[str]) -> 
     for path in part:
         names = [" ".join(_parse(name)[1]) for name in selection.relative(path).split(os.sep)]
         rest = COLUMN.sub("", " ".join(names)).split()
-        if common.issuperset(rest) or any(map(OF_DOCUMENTS.search, names)):
+        if common.issuperset(rest) or any(map(SURE_COLUMN.search, [*names, " ".join(names)])):
             return True
     return not are_spread_alike(*(max(sorted(x), key=selection.size) for x in (part, others)))
 

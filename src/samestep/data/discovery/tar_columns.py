@@ -2,13 +2,16 @@
 
 import os
 import tarfile
-from collections import Counter, defaultdict
+from collections import Counter
+from collections.abc import Hashable
 from contextlib import suppress
-from functools import cache
-from itertools import combinations, islice
+from functools import lru_cache
+from itertools import islice
 from string import digits
+from typing import NamedTuple
 
 from samestep.data import compression, pool
+from samestep.data.discovery import splits
 from samestep.data.discovery.selection import Selection, in_order
 from samestep.data.formats.base import Unsound
 from samestep.data.formats.tar import fields
@@ -16,47 +19,77 @@ from samestep.data.formats.tar import fields
 SAMPLED_MEMBERS = 32
 
 
-def check(selection: Selection, jobs: int) -> None:
-    """Asks the user to choose if two archives share a key and no extension.
+class _Start(NamedTuple):
+    """What an archive's first members show."""
 
-    Their first members show the extensions. Only archives that differ in those are read through.
+    extensions: frozenset[str]  # Those that recur, which a README's does not.
+    words: frozenset[str]  # Those that most keys have.
+
+
+def check(selection: Selection, jobs: int) -> None:
+    """Asks the user to choose if the keys of two sets of archives pair up.
+
+    Extensions set archives apart, and so do the words of their names and keys. Shards that differ
+    in none of those may reuse keys.
     """
     paths = in_order(selection.listed)
-    sampled = pool.for_files(_extensions, paths, frozenset[str], jobs) if paths else []
-    kinds = dict(zip(paths, sampled, strict=True))
+    sampled = pool.for_files(_start, paths, _Start, jobs) if paths else []
+    starts = dict(zip(paths, sampled, strict=True))
 
-    @cache
-    def keys(files: tuple[str, ...]) -> set[str]:
-        return set[str]().union(*pool.for_files(_keys, files, set[str], jobs))
+    @lru_cache(4 * splits.NEIGHBOURS)
+    def keys(files: tuple[str, ...]) -> _Keys:
+        if len(files) == 1:
+            return _Keys(_keys(files[0]))
+        return _Keys(set[str]().union(*pool.for_files(_keys, files, set[str], jobs)))
+
+    def extensions(files: tuple[str, ...]) -> set[str]:
+        return {each for path in files for each in starts[path].extensions}
+
+    def words(path: str) -> Hashable:
+        return splits.words_of(selection.relative(path)), starts[path].words
+
+    def shared(one: tuple[str, ...], other: tuple[str, ...]) -> set[str]:
+        if extensions(one).isdisjoint(extensions(other)):
+            return keys(one).whole & keys(other).whole or keys(one).paired(keys(other))
+        # Most corpora have such sets, so their first archives decide whether all are read.
+        if keys(one[:1]).paired(keys(other[:1]), share=0):
+            return keys(one).paired(keys(other))
+        return set()
 
     for choice in selection.choices:
-        files = defaultdict[frozenset[str], list[str]](list)
-        for path in in_order(choice):
-            files[kinds[path]].append(path)
-        for one, other in combinations(filter(None, files), 2):
-            if one.isdisjoint(other) and (
-                shared := _shared(keys(tuple(files[one])), keys(tuple(files[other])))
-            ):
-                parts = {"." + " .".join(sorted(each)): files[each] for each in (one, other)}
-                cause = f"different members of the same samples, such as {min(shared)!r}, apart"
-                selection.ask_to_choose(cause, parts)
+        files = [path for path in choice if starts[path].extensions]
+        for key in (lambda path: starts[path].extensions), words:
+            for one, other in splits.neighbours(splits.grouped(files, key)):
+                if found := shared(one, other):
+                    ours, theirs = ("." + " .".join(sorted(extensions(x))) for x in (one, other))
+                    parts = {ours: one, f"other {theirs}" if theirs == ours else theirs: other}
+                    cause = f"different members of the same samples, such as {min(found)!r}, apart"
+                    selection.ask_to_choose(cause, parts)
 
 
-def _extensions(path: str) -> frozenset[str]:
-    """Those that recur among its first members, which a README's does not."""
-    counts = Counter(extension for _, extension in _members(path, SAMPLED_MEMBERS))
-    return frozenset([extension for extension, count in counts.items() if count > 1] or counts)
+class _Keys:
+    def __init__(self, keys: set[str]) -> None:
+        self.whole, self._stems = keys, _stems(keys)
+
+    def paired(self, other: "_Keys", share: float = 0.9) -> set[str]:
+        """Any two numbered series have some keys in common, so none count below that share."""
+        found = max(self.whole & other.whole, self._stems & other._stems, key=len)
+        return found if len(found) >= share * max(len(self.whole), len(other.whole)) else set()
+
+
+def _start(path: str) -> _Start:
+    members = _members(path, SAMPLED_MEMBERS)
+    extensions = Counter(extension for _, extension in members)
+    words = Counter(word for key, _ in members for word in set(splits.words_of(key)))
+    return _Start(
+        frozenset([each for each, count in extensions.items() if count > 1] or extensions),
+        frozenset(word for word, count in words.items() if 2 * count > len(members)),
+    )
 
 
 def _keys(path: str) -> set[str]:
     """Without their folders, which may be named for the column."""
     return {os.path.basename(key) for key, _ in _members(path, None)}
-
-
-def _shared(ours: set[str], theirs: set[str]) -> set[str]:
-    """Any two numbered series have some stems in common, so those count only if nearly all do."""
-    stems = _stems(ours) & _stems(theirs)
-    return ours & theirs or (stems if len(stems) >= 0.9 * max(len(ours), len(theirs)) else set())
 
 
 def _stems(keys: set[str]) -> set[str]:

@@ -38,7 +38,7 @@ class Sequences(NamedTuple):
 
 
 class Megatron(Tokens):
-    options = ("dtype", "window", "stride")
+    options = ("dtype", "window", "stride", "as_is")
 
     def survey(self, path: str, size: int) -> Survey:
         dtype, tokens, offsets = _read_index(path)
