@@ -267,7 +267,8 @@ class Target:
 
     @classmethod
     def of_run(cls, folder: Path | str) -> "Target":
-        return cls(RunFiles(Path(folder)))
+        (files := RunFiles(Path(folder))).look_for_launcher()
+        return cls(files)
 
     @classmethod
     def of_options(

@@ -73,11 +73,12 @@ def test_only_the_owner_reads_a_token_that_the_loop_has_set(shell, size):
 
 
 @pytest.mark.parametrize(("given", "used"), [("fresh", "fresh"), ("first", "renewed")])
-def test_a_restore_spares_a_fresh_credential(shell, given, used):
-    loop = "if n == 1: os.environ['HF_TOKEN'] = os.environ['PHASE'] = 'renewed'"
-    write(shell, loop=loop, after="print(os.environ['HF_TOKEN'], os.environ['PHASE'])")
-    shell.run(*RUN, "--until", 8, "train.py", code=75, env={"HF_TOKEN": "first", "PHASE": "first"})
-    resumed = shell.run(*RUN, "train.py", env={"HF_TOKEN": given, "PHASE": given})
+@pytest.mark.parametrize("name", ["HF_TOKEN", "SSH_PRIVATE_KEY"])
+def test_a_restore_spares_a_fresh_credential(shell, name, given, used):
+    loop = f"if n == 1: os.environ['{name}'] = os.environ['PHASE'] = 'renewed'"
+    write(shell, loop=loop, after=f"print(os.environ['{name}'], os.environ['PHASE'])")
+    shell.run(*RUN, "--until", 8, "train.py", code=75, env={name: "first", "PHASE": "first"})
+    resumed = shell.run(*RUN, "train.py", env={name: given, "PHASE": given})
     assert f"{used} renewed" in resumed.out
 
 
@@ -91,3 +92,14 @@ def test_a_credential_is_restored_if_the_saver_noted_no_first_one(tmp_path, monk
     monkeypatch.setenv("PAD_TOKEN", "first")
     resumed = program.run(unbroken, 3, saved=[b"\1" + msgspec.msgpack.encode(load)])
     assert resumed.seen[3] == unbroken.seen[3]
+
+
+def test_the_stored_source_is_private_in_a_folder_that_has_lost_its_modes(shell):
+    write(shell)
+    shell.run(*RUN, "--until", 4, "train.py", code=75)
+    (folder,) = shell.folder.glob("run/**/programs")
+    folder.chmod(0o755)
+    before = set(folder.iterdir())
+    write(shell, before="password = 'mine'")
+    shell.run(*RUN, "train.py")
+    assert {each.stat().st_mode & 0o777 for each in set(folder.iterdir()) - before} == {0o600}

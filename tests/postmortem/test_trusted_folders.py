@@ -1,7 +1,10 @@
 """A folder from someone else runs nothing of theirs unless the user says so."""
 
+import json
 import re
+import socket
 import sys
+from select import select
 
 import pytest
 
@@ -165,3 +168,16 @@ def test_with_no_home_a_run_still_trusts_its_own_checkpoints(shell):
     env = {"XDG_STATE_HOME": str(shell.folder / "train.py")}
     shell.run(*RUN, "--keep-every", 4, "train.py", env=env)
     assert has_run(shell)
+
+
+@pytest.mark.parametrize("line", ["status --dir run", "stop --dir run", "export run -o x", *LINES])
+def test_no_command_calls_the_store_that_their_note_names(shell, line):
+    write(shell)
+    as_another_user(shell, *RUN, "--until", 8, "train.py", code=75)
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        note, url = shell.folder / "run/run.json", f"http://127.0.0.1:{server.getsockname()[1]}/x"
+        note.write_text(json.dumps(json.loads(note.read_text()) | {"checkpoint_dir": url}))
+        command = shell.start(*line.split(), env={"no_proxy": "127.0.0.1"})
+        shell.until(lambda: command.process.poll() is not None or select([server], [], [], 0)[0])
+        assert not select([server], [], [], 0)[0]
+    assert url in command.ends_with(2).err

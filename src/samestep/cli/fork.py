@@ -11,6 +11,7 @@ from samestep.core.errors import UsageError
 from samestep.postmortem.fork import create_fork
 from samestep.postmortem.ledger_reader import LedgerReader, spell_runs
 from samestep.storage.run_files import RunFiles
+from samestep.system import seals
 
 
 def fork(
@@ -25,6 +26,8 @@ def fork(
     trust: Trust = False,
 ) -> None:
     """Begin a new job from a step of another, to skip some steps or to change the program."""
+    if trust:
+        seals.trust()
     files = RunFiles(parent)
     ledger = LedgerReader.decode(files.payloads())
     skips = tuple(_steps(text, at) for text in skip or ())

@@ -8,6 +8,7 @@ from samestep.cli.options import Folder, Script, Trust, Workers
 from samestep.postmortem.ledger_reader import LedgerReader
 from samestep.postmortem.rerun import refuse_parents_steps, rerun_to
 from samestep.storage.run_files import RunFiles
+from samestep.system import seals
 
 
 def replay(
@@ -18,6 +19,8 @@ def replay(
     trust: Trust = False,
 ) -> None:
     """Rerun a step on this machine, from the checkpoint before it, and check it."""
+    if trust:
+        seals.trust()
     files = RunFiles(folder)
     ledger = LedgerReader.decode(files.payloads())
     commit = ledger.commit(step)

@@ -124,7 +124,8 @@ def agent(
     secret = read_secret(secret_file)
     os.environ.pop(SECRET_VARIABLE, None)  # Training code often logs its whole environment.
     seals.hand_down(secret)
-    os.environ.update({seals.TRUST_VARIABLE: "1"} if options.trust else {})
+    if options.trust:
+        seals.trust()
     files = LogFiles((logs or folder / "logs").absolute())
     log_as(_name("agent", folder), verbose=options.verbose, files=files)
     from samestep.agent.main import serve

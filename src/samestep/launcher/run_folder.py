@@ -37,6 +37,10 @@ class RunFolder(RunFiles):
         """Also those that the job has left behind, since they catch up if they are used again."""
         return super().ledgers() or self.folders_of("coordinator")
 
+    def shared(self) -> Location | None:
+        """`choose_shared` decides whether a run may use it."""
+        return self.noted_shared()
+
     def lock(self) -> int:
         """Returns a descriptor that holds the lock. The run's processes inherit it."""
         lock = lock_folder(self.path, self._refusal, patience_s=_LOCK_PATIENCE_S)

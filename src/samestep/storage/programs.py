@@ -92,7 +92,7 @@ class Programs:
                 if isinstance(folder, Path):  # The originals may be for their owner's eyes only.
                     with making(folder):
                         folder.mkdir(0o700, exist_ok=True)
-                write_durably(folder / name, content)
+                write_durably(folder / name, content, is_private=True)
 
 
 def _list_name(start: Start) -> str:

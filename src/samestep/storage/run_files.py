@@ -26,13 +26,16 @@ from samestep.core.os_text import as_given
 from samestep.core.seats import Seats
 from samestep.protocol.consensus.lineage import digests_of
 from samestep.protocol.history import History
+from samestep.storage import own_jobs
 from samestep.storage.archive import Archive
 from samestep.storage.checkpoints import FOLDER, Checkpoints
 from samestep.storage.claims import FolderClaim
 from samestep.storage.ledger import DATABASE, most_advanced_log, read_log
+from samestep.system import seals
 from samestep.system.lock import is_locked
 from samestep.system.paths import Location, is_url, locate
 from samestep.system.stores import Url
+from samestep.system.trusted_files import require_own
 
 
 class Note(msgspec.Struct):
@@ -65,6 +68,7 @@ class RunFiles:
         self.path = path.absolute()
         self.secret_file = self.path / "secret"
         self._note = self.path / "run.json"
+        self._is_used = False
 
     @property
     def live(self) -> bool:
@@ -117,7 +121,37 @@ class RunFiles:
             )
 
     def shared(self) -> Location | None:
-        """The shared checkpoint folder, if the job has one."""
+        """The shared checkpoint folder, if the job has one.
+
+        Raises `UsageError` for a store that only a stranger's note may have named.
+        """
+        shared = self.noted_shared()
+        if isinstance(shared, Url) and shared != self.location and not self._may_call(shared):
+            raise UsageError(
+                f"{self._note} names {str(shared)!r} as the shared folder, and you have not used "
+                f"that with this home. If it is yours, set {seals.TRUST_VARIABLE}=1"
+            )
+        return shared
+
+    def _may_call(self, store: Url) -> bool:
+        if seals.has_trust() or own_jobs.was_chosen(store):
+            return True
+        if self._was_in_use():  # Its launcher has checked the store.
+            require_own(self.path, self._note)
+            return True
+        return False
+
+    def look_for_launcher(self) -> None:
+        """Lets a command that outlasts the run, as `stop` does, still use its store."""
+        with suppress(DataError, OSError):
+            if is_url(self.note().checkpoint_dir or ""):
+                self._was_in_use()
+
+    def _was_in_use(self) -> bool:
+        self._is_used = self._is_used or is_locked(self.path, shared=True)
+        return self._is_used
+
+    def noted_shared(self) -> Location | None:
         if Archive(self.location).segments():
             return self.location
         named = self.note().checkpoint_dir
@@ -128,11 +162,13 @@ class RunFiles:
     def original(self) -> Path | None:
         """The folder of which this is a copy, if both name one shared folder. That is its own."""
         former = self.former_path()
-        if former is None or (shared := self.shared()) is None:
+        if former is None or (shared := self.noted_shared()) is None:
             return None
         for other in former, self._place_beside(shared, former):
             with suppress(OSError, DataError):
-                if not other.samefile(self.path) and _is_same(RunFiles(other).shared(), shared):
+                if not other.samefile(self.path) and _is_same(
+                    RunFiles(other).noted_shared(), shared
+                ):
                     return other
         return None
 
@@ -142,7 +178,7 @@ class RunFiles:
         inode = note.home_inode or note.inode
         if former in (None, self.path) or inode in (None, self.path.stat().st_ino):
             return False
-        if (shared := self.shared()) is None:
+        if (shared := self.noted_shared()) is None:
             return False
         is_inside = isinstance(shared, Path) and shared.is_relative_to(self.path)
         return not is_inside and not _is_same(self._place_beside(shared, former), self.path)
@@ -152,7 +188,7 @@ class RunFiles:
 
         One that was given to a start which never had a leader may be any job's, and does not count.
         """
-        if (before := self.shared()) in (None, now):
+        if (before := self.noted_shared()) in (None, now):
             return None
         with suppress(DataError, OSError):
             has_claim = any(FolderClaim(agent).owner() for agent in self.path.glob("agent-*/"))

@@ -33,6 +33,15 @@ def home_folder() -> Path:
     return (given if given.is_absolute() else Path.home() / ".local/state") / "samestep"
 
 
+def trust() -> None:
+    """The user has given `--trust`. That holds for the processes that this one starts too."""
+    os.environ[TRUST_VARIABLE] = "1"
+
+
+def has_trust() -> bool:
+    return os.environ.get(TRUST_VARIABLE) == "1"
+
+
 def hand_down(secret: bytes | None) -> None:
     """Gives a key to the processes that this one starts, unless it has been given one itself."""
     if given_key.VARIABLE in os.environ:
@@ -64,7 +73,7 @@ def is_trusted(data: bytes) -> bool:
         return candidate is not None and hmac.compare_digest(seal, _seal(candidate, content))
 
     return (
-        os.environ.get(TRUST_VARIABLE) == "1"
+        has_trust()
         or fits(key())
         or fits(_key_in_home(lambda: _read(seal[:_NAME_BYTES].hex())))
         or fits(_key_in_home(lambda: _read(_OWN)))

@@ -17,6 +17,7 @@ from samestep.core.errors import UsageError
 from samestep.state import settings
 from samestep.state.tensors import imported_torch, is_module, is_tensor, is_trainable
 from samestep.state.tree import FUNCTIONS, Builder, class_name
+from samestep.system.seals import has_trust
 
 Description = dict[str, Any]
 
@@ -48,6 +49,18 @@ class Model:
         `resized` has the old and new length of each axis that has changed.
         """
         return {k: n for k, n in _sizes(module).items() if (self._sizes.get(k), n) in resized}
+
+    def set_sizes(self, module: Any, sizes: dict[str, int], resized: set[tuple[int, int]]) -> None:
+        """Takes only what `changed_sizes` could give, since a holder may lie outside the state."""
+        for path, size in sizes.items():
+            old = self._sizes.get(path)
+            if not ((type(size) is int and (old == size or (old, size) in resized)) or has_trust()):
+                raise UsageError(
+                    f"the checkpoint would set {path!r} of a {self.kind.__name__}, which is not "
+                    "the size of a tensor that it has resized. If the job is yours, give --trust"
+                )
+            holder, _, key = path.rpartition(".")
+            vars(getattr(module, holder) if holder else module)[key] = size
 
 
 def counts(module: Any) -> dict[str, Any]:
@@ -230,9 +243,6 @@ def arrange(module: Any, layout: Description, found: dict[str, Any]) -> None:
     if _is_parametrized(module):
         parametrize._inject_new_class(module)
     vars(module).update({k: Builder({}).build(x) for k, x in layout.get("settings", {}).items()})
-    for path, size in layout.get("sizes", {}).items():
-        holder, _, key = path.rpartition(".")
-        vars(getattr(module, holder) if holder else module)[key] = size
 
 
 def finish(module: Any, layout: Description) -> None:

@@ -88,8 +88,11 @@ class Structure:
         for label, layout in changed.items():
             if label not in found:
                 found[label] = modules.make(layout, self._models, label)
+        resized = self._resized(changed)
         for label, layout in changed.items():
             modules.arrange(found[label], layout, found)
+            if sizes := layout.get("sizes"):
+                self._models[label].set_sizes(found[label], sizes, resized)
         for label, layout in changed.items():
             modules.finish(found[label], layout)
         by_name = {part.name: part for part in parts}
@@ -165,12 +168,15 @@ class Structure:
                     )
         return described
 
+    def _resized(self, changed: Record) -> set[tuple[int, int]]:
+        first = self._began["modules"]
+        return {x for k in changed.keys() & first for x in modules.resized(first[k], changed[k])}
+
     def _add_attributes(self, changed: Record, now: Record, parts: list[Content]) -> None:
         found = self._labels(parts)
-        resized: set[tuple[int, int]] = set()
+        resized = self._resized(changed)
         for label, layout in changed.items():
             if (first := self._began["modules"].get(label)) is not None:
-                resized |= modules.resized(first, layout)
                 modules.check_hooks(label, found[label], self._models[label], first, layout)
                 if counts := modules.counts(found[label]):
                     layout["settings"] = counts
