@@ -23,7 +23,7 @@ from msgspec.structs import replace
 
 from samestep.coordinator.status import recorded
 from samestep.core.entries import Run
-from samestep.core.errors import JobFailed, Unavailable, UsageError
+from samestep.core.errors import DataError, JobFailed, Unavailable, UsageError
 from samestep.core.launches import Launch
 from samestep.core.messages.agents import Accepted, Drain, ResizeRequest, RunRequest, StopRequest
 from samestep.core.messages.seats import ReplaceRequest, Replacing, Summons
@@ -37,6 +37,7 @@ from samestep.core.messages.status import (
 )
 from samestep.core.os_text import as_given
 from samestep.core.seats import Seats
+from samestep.protocol.leader.copies import uncopied
 from samestep.storage.claims import FolderClaim
 from samestep.storage.pool_sets import take_back_resume
 from samestep.storage.run_files import RunFiles
@@ -384,18 +385,24 @@ class Target:
     def drain(self, machine: str, within_s: float, timeout_s: float = TIMEOUT_S) -> bool:
         """Gives notice to the agents at an address or host, and returns once they have left.
 
-        It returns False if the job has no such agent.
+        It returns False if the job has no such agent. It raises `DataError` if one has left with
+        the last copy of a checkpoint.
         """
         self._refuse_copy()
         end, order = time.monotonic() + within_s, Drain(machine, within_s)
-        with self.connected() as target:
+        may_lose = self.folder is not None and not self.folder.shared()
+        with (self._by_addresses(timeout_s) if may_lose else self).connected() as target:
             status = target.status(timeout_s)
-            named = {each.id for each in status.agents if order.names(each.address)}
+            named = {each.id: each.home for each in status.agents if order.names(each.address)}
+            last_copies = status.last_copies
             while not status.over and (left := [x for x in status.agents if x.id in named]):
                 for agent in (each for each in left if not each.leaving):
                     target.request(Drain(agent.address, end - time.monotonic()), timeout_s)
                 time.sleep(0.1)
                 status = target.status(timeout_s)
+                last_copies |= status.last_copies  # A new leader does not know those who have left.
+        if lost := [uncopied(last_copies[x], named[x]) for x in named if last_copies.get(x)]:
+            raise DataError("; ".join(lost))
         return bool(named)
 
     def _that_hears_the_end(self, timeout_s: float) -> "Target":
@@ -403,9 +410,13 @@ class Target:
         folder = self.folder
         if folder is None or not folder.note().successors or folder.shared():
             return self
-        if self._run(self._own_status, timeout_s) is None:
+        return self._by_addresses(timeout_s)
+
+    def _by_addresses(self, timeout_s: float) -> "Target":
+        """The same job, named so that a connection gets the leader's last report."""
+        if self.folder is None or self._run(self._own_status, timeout_s) is None:
             return self
-        note = folder.note()
+        note = self.folder.note()
         secret = read_secret(Path(note.secret_file) if note.secret_file else None)
         return Target(None, tuple(note.coordinators), secret)
 

@@ -120,6 +120,9 @@ class Agent(Process):
         self._check_workers()
         self.after(self.world.duration(0.01), lambda: then(work()))
 
+    def note_last_copies(self, steps):
+        self.last_copies = steps
+
     def leave(self, exit_order):
         self.world.note("agent leaves", self.address, exit_order)
         self.die()

@@ -41,6 +41,7 @@ def holders(job, step, agents=None):
 def drain(job, agent):
     agent.after(0, agent.member.take_notice, 1000)
     assert job.world.run(200, lambda: not agent.alive)
+    assert agent.last_copies == ()
 
 
 def resize(job, machines):
@@ -129,3 +130,4 @@ def test_the_log_names_what_a_short_notice_leaves_uncopied(begin, monkeypatch):
     leaver.member.take_notice(20)
     assert job.world.run(30, lambda: not leaver.alive)
     assert any(f"steps [0, {BEST}" in each and "so keep the folder" in each for each in said)
+    assert {0, BEST} <= set(leaver.last_copies)

@@ -325,6 +325,9 @@ class BackgroundDisk:
             self._leaving |= fresh
             self._do(work, lambda _: self._leaving.difference_update(fresh))
 
+    def in_background(self, work: Callable[[], None]) -> None:
+        self._thread.do(work)
+
     def close(self) -> asyncio.Future[None]:
         """The result comes when all is written. The process can exit without it."""
         self._timer.cancel()

@@ -10,10 +10,11 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
-from samestep.core.errors import UsageError, trying_to
+from samestep.core.errors import DataError, UsageError, trying_to
 from samestep.system.lock import is_locked
 
 _FILE = "notice"
+_LAST_COPIES = "last-copies"
 _POLL_S = 0.2
 
 
@@ -30,15 +31,25 @@ def listen(folder: Path, loop: AbstractEventLoop, hear: Callable[[float], None])
                     loop.call_soon_threadsafe(hear, float(file.read_text()) - time.time())
                     file.unlink()
 
-    with suppress(OSError):
-        file.unlink()  # It was meant for an earlier agent.
+    for each in file, folder / _LAST_COPIES:  # They are an earlier agent's.
+        with suppress(OSError):
+            each.unlink()
     threading.Thread(target=watch, name="notice", daemon=True).start()
+
+
+def note_last_copies(folder: Path, warning: str) -> None:
+    """Leaves word for `drain`, which holds even if the agent is killed. No text takes it back."""
+    with suppress(OSError):
+        if warning:
+            (folder / _LAST_COPIES).write_text(warning)
+        else:
+            (folder / _LAST_COPIES).unlink()
 
 
 def drain(folder: Path, within_s: float) -> bool:
     """Returns once the agent has exited, or False if there is none.
 
-    `folder` is the agent's own, or that of its launcher.
+    `folder` is the agent's own, or that of its launcher. Raises `DataError` if it must be kept.
     """
     live = [each for each in sorted(folder.glob("agent-*/")) if is_locked(each)]
     if len(live) > 1:
@@ -52,4 +63,6 @@ def drain(folder: Path, within_s: float) -> bool:
                 (home / _FILE).write_text(repr(end))
             time.sleep(_POLL_S / 2)
         (home / _FILE).unlink(missing_ok=True)
+        if (word := home / _LAST_COPIES).exists():  # It is empty if the disk is full.
+            raise DataError(word.read_text() or f"not all checkpoints were copied from {home}")
     return True

@@ -36,6 +36,7 @@ from samestep.core.errors import (
     without_traceback,
 )
 from samestep.core.messages.agents import ExitOrder, Heartbeat, Process
+from samestep.protocol.leader.copies import uncopied
 from samestep.protocol.member.member import Member
 from samestep.protocol.ports import Value
 from samestep.system import patience
@@ -155,6 +156,7 @@ class Agent:
         *,
         quiet_end: bool,
     ) -> int:
+        self._folder = folder
         self._member = member = Member(self, me, policy, run_number)
         self.workers.connect(member)
         self.data.connect(member)
@@ -233,6 +235,10 @@ class Agent:
     def compute(self, work: Callable[[], Value], then: Callable[[Value], None]) -> None:
         self._busy_poll.rest()
         self._loop.run_in_executor(None, work).add_done_callback(lambda done: then(done.result()))
+
+    def note_last_copies(self, steps: tuple[int, ...]) -> None:
+        warning = uncopied(steps, self._member.context.me.home) if steps else ""
+        self.disk.in_background(partial(drain.note_last_copies, self._folder, warning))
 
     def leave(self, exit_order: ExitOrder) -> None:
         if not self._exit_order.done():

@@ -118,6 +118,7 @@ def live(leader: Leader, *, with_workers: bool) -> Status:
     if len(machines) > 2 and directive.action is not Action.WAIT:
         zones = tuple(machine.zone for machine in machines)
         status.teams = str(teams.form(directive.routing.schedule, zones))
+    status.last_copies = {_hex(x): steps for x, steps in leader.term.copies.last.items()}
     placed = {machine.id for machine in machines}
     for id_, heartbeat in heartbeats.items():
         it = heartbeat.machine

@@ -170,6 +170,9 @@ def keeps_start(policy: Policy | None, started_as: int, rank: int) -> bool:
     The code before `join` may have read RANK. But a pool's ranks change more often than a program
     can start, so there it only matters who is rank 0. See journal/churn.md.
     """
-    return started_as == rank or (
-        policy is not None and policy.pool and 0 not in (started_as, rank)
-    )
+    return started_as == rank or (bool(policy and policy.pool) and keeps_role(started_as, rank))
+
+
+def keeps_role(read: int, rank: int) -> bool:
+    """Whether a program that has read one rank still knows, at another, if it is rank 0."""
+    return (read == 0) == (rank == 0)

@@ -273,5 +273,8 @@ class MemberPort(Protocol):
     def compute(self, work: Callable[[], Value], then: Callable[[Value], None]) -> None:
         """Runs `work` on another thread, and then calls `then` on the member's own thread."""
 
+    def note_last_copies(self, steps: tuple[int, ...]) -> None:
+        """These checkpoints would leave with this machine, which `samestep drain` must know."""
+
     def leave(self, exit_order: ExitOrder) -> None:
         """Ends this agent."""

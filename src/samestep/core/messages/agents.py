@@ -159,6 +159,12 @@ class Drain(Record, frozen=True, tag=True):
         return self.machine in (address, address.rpartition(":")[0])
 
 
+class LastCopies(Record, frozen=True, tag=True):
+    """To an agent with notice: the steps of its checkpoints that no machine which stays has."""
+
+    steps: tuple[int, ...]
+
+
 class ResultDigest(Record, frozen=True):
     name: Name
     digest: int  # Of its name, type and bits.
@@ -331,6 +337,7 @@ class LoopProgress(Record, frozen=True):
     # As in `Vote`, but by local rank, and of the workers that have the state that it `holds`.
     admitted_at: dict[int, int] = field(default_factory=dict)
     needs_own_slots: bool = False  # The step function has failed when it had a survivor's too.
+    has_read_rank: bool = False  # Its first worker is started again if it becomes rank 0.
 
 
 class Following(Record, frozen=True):
@@ -450,6 +457,7 @@ FromLeader = (
     | ListAgain
     | Evict
     | Drain
+    | LastCopies
     | ExitOrder
     | Grant
     | Answer

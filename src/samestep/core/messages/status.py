@@ -107,6 +107,8 @@ class Status(Struct, kw_only=True):
     checkpoints: list[int]
     # If not, nobody could look at the files, and those are listed that the job has not deleted.
     checkpoints_seen: bool = True
+    # By the id of each agent that has had notice, its checkpoints that no machine which stays has.
+    last_copies: dict[str, tuple[int, ...]] = {}
     named: dict[str, int] = {}  # The step of each checkpoint that the program has named.
     nans: dict[str, int] = {}  # Keys of the state that turned NaN, and when that was first seen.
     # The first step whose pass no second worker has matched. The job must replay from there.

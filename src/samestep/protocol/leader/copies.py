@@ -16,7 +16,7 @@ from itertools import product
 from math import inf
 from typing import NamedTuple
 
-from samestep.core.messages.agents import Heartbeat
+from samestep.core.messages.agents import Heartbeat, LastCopies
 from samestep.core.messages.saving import Copy
 from samestep.core.reduce.spec import spell
 from samestep.protocol import layout
@@ -27,6 +27,14 @@ from samestep.protocol.retention import File
 
 _LONGEST_PAUSE_S = 600.0
 _TRIES = 3  # Of each way, after which only a machine with notice still waits for it.
+_MOST_GONE = 100  # So many machines that have left stay in the status.
+
+
+def uncopied(steps: Collection[int], folder: str) -> str:
+    return (
+        f"the machine left before the checkpoints of steps [{spell(set(steps))}] were copied, "
+        f"so keep the folder {folder}"
+    )
 
 
 class _Way(NamedTuple):
@@ -46,6 +54,7 @@ class _Shortage(NamedTuple):
 class Copies:
     def __init__(self, port: LeaderPort, history: History, roster: Roster, term: int) -> None:
         self.orders: dict[int, Copy] = {}  # By agent.
+        self.last: dict[int, tuple[int, ...]] = {}  # Likewise, each leaver's `LastCopies`.
         self._port, self._history, self._roster, self._term = port, history, roster, term
         self._given = 0
         self._failures: Counter[_Way] = Counter()
@@ -80,15 +89,20 @@ class Copies:
         shortages = (each for each in self._shortages(()) if each.ways or others_may_come)
         return timely and {agent for each in shortages for agent in each.holders & timely}
 
-    def tell_of_last_copies(self, agent: int) -> None:
+    def tell_leavers(self) -> None:
+        """Keeps each agent with notice up to date, since it may be gone at any moment."""
+        if self._roster.notices and not self._is_needless:
+            for agent, steps in self._last_copies(others_may_come=True).items():
+                if steps != self.last.get(agent):
+                    self._tell(agent, steps)
+
+    def see_off(self, agent: int, *, others_may_come: bool) -> None:
         """Call as an agent with notice is sent away."""
-        if steps := {
-            x.step for x in self._shortages(()) if agent in x.holders and x.ways and not x.safe
-        }:
-            self._port.warn(
-                f"the notice ran out before the checkpoints of steps [{spell(steps)}] were copied, "
-                f"so keep the folder {self._roster.heartbeats[agent].machine.home}"
-            )
+        if self._is_needless:
+            return
+        self._tell(agent, steps := self._last_copies(others_may_come=others_may_come)[agent])
+        if steps:
+            self._port.warn(uncopied(steps, self._roster.heartbeats[agent].machine.home))
 
     def may_dismiss(self, surplus: set[int]) -> bool:
         """Has the others copy what these members hold. Returns whether the wait is over.
@@ -124,6 +138,24 @@ class Copies:
         staying = heard.keys() - self._roster.notices.keys()
         return sum(not new.isdisjoint(heard[x].files) for x in staying) >= layout.CHECKPOINT_COPIES
 
+    def _last_copies(self, *, others_may_come: bool) -> dict[int, tuple[int, ...]]:
+        unsafe = [x for x in self._shortages(()) if not x.safe and (x.ways or others_may_come)]
+        return {
+            agent: tuple(sorted(each.step for each in unsafe if agent in each.holders))
+            for agent in self._roster.notices
+        }
+
+    def _tell(self, agent: int, steps: tuple[int, ...]) -> None:
+        self.last[agent] = steps
+        for gone in [x for x in self.last if x not in self._roster.notices][:-_MOST_GONE]:
+            del self.last[gone]
+        self._port.send(agent, LastCopies(steps))
+
+    @property
+    def _is_needless(self) -> bool:
+        view = self._history.view
+        return not view or bool(view.shared) or self._roster.policy.replay_from is not None
+
     def _end_orders(self) -> bool:
         """Returns whether any has ended."""
         heard, kept, before = self._roster.heartbeats, self._history.retention.kept, self.orders
@@ -155,7 +187,7 @@ class Copies:
 
     def _shortages(self, surplus: Collection[int]) -> Iterator[_Shortage]:
         history, heard = self._history, self._roster.heartbeats
-        if not history.view or history.view.shared or self._roster.policy.replay_from is not None:
+        if self._is_needless:
             return
         staying = heard.keys() - self._roster.notices.keys() - set(surplus)
         members = [agent for agent in self._members() if agent in staying]

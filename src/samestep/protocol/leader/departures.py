@@ -131,6 +131,7 @@ def release(term: Term, step: int, *, is_short: bool = False) -> None:
     `is_short` means that the job waits for machines, so that nobody could take anything over.
     """
     roster, awaited = term.roster, term.copies.awaited(others_may_come=True)
+    term.copies.tell_leavers()
     for agent in [*roster.notices]:
         if agent in term.members and not (is_short and agent in term.saved_for):
             continue
@@ -142,7 +143,7 @@ def release(term: Term, step: int, *, is_short: bool = False) -> None:
         is_saving = not is_short and term.checkpoint_schedule.has_share(heartbeat.machine)
         if has_time and (is_unshared or is_saving or agent in awaited):
             continue
-        term.copies.tell_of_last_copies(agent)
+        term.copies.see_off(agent, others_may_come=True)
         term.port.send(agent, ExitOrder(Exit.STOPPED, DEPARTURE))
         term.released.add(agent)
         roster.forget(agent)
@@ -169,9 +170,19 @@ def has_enough_without(term: Term, leaving: set[int]) -> bool:
 def _keeps_state(term: Term, leaving: set[int]) -> bool:
     """Whether the job could go on from the workers that stay."""
     holding = {each.machine.id for each in term.member_heartbeats if each.holds is not None}
+    holding -= _restarted_as_first(term, leaving)
     if holding <= leaving.union(term.directive.following) or _goes_back_for_heirs(term):
         return False
     return not moves_keeper(term.history, term.roster.policy, leaving)
+
+
+def _restarted_as_first(term: Term, leaving: set[int]) -> set[int]:
+    """The machine whose only worker would become rank 0, and has read another rank."""
+    heard, members = term.roster.heartbeats, tuple(term.members.values())
+    first = next((heard.get(each.id) for each in members if each.id not in leaving), None)
+    if first is None or first.machine.workers > 1 or not first.loop.has_read_rank:
+        return set()
+    return set() if term.roster.spares(members) else {first.machine.id}
 
 
 def _goes_back_for_heirs(term: Term) -> bool:

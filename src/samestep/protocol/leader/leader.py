@@ -287,8 +287,8 @@ class Leader:
 
     def _halt(self, why: ExitOrder) -> Halt:
         term, history = self.term, self._history
-        for agent in term.roster.notices if term.saves_for_notice else ():
-            term.copies.tell_of_last_copies(agent)
+        for agent in term.roster.notices:
+            term.copies.see_off(agent, others_may_come=False)
         # The halt names silent spares too, so that any coordinator can tell one that wakes.
         silent = term.roster.known - history.exit_orders.keys()
         agents = tuple(term.members.keys() | term.roster.heartbeats.keys() | silent)

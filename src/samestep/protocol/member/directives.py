@@ -15,6 +15,7 @@ from samestep.core.messages.agents import (
     FromLeader,
     HeartbeatReply,
     KnownWork,
+    LastCopies,
     ListAgain,
 )
 from samestep.core.messages.evaluation import Answer, Grant
@@ -66,6 +67,8 @@ class Directives:
                 context.rows.hear(message, context.directive.view)
             case Drain():
                 self._heartbeats.drain(message.within_s)
+            case LastCopies():
+                self._port.note_last_copies(message.steps)
             case ExitOrder():
                 self._port.leave(message)
 

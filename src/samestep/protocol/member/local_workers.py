@@ -15,7 +15,7 @@ from samestep.core.reduce.spec import Spec
 from samestep.core.reduce.tree import Spans, joined
 from samestep.protocol.agreement import require_same
 from samestep.protocol.halt import MustHalt
-from samestep.protocol.layout import keeps_start
+from samestep.protocol.layout import keeps_role, keeps_start
 from samestep.protocol.leader.proofs import Evidence
 from samestep.protocol.member.dealer import Dealer
 from samestep.protocol.member.worker import Worker
@@ -115,8 +115,8 @@ class LocalWorkers:
                 fits = keeps_start(view.policy, worker.rank, rank) and not worker.exited
             else:
                 usable = not worker.exited
-                if view.policy and view.policy.pool and worker.read_rank is not None:
-                    usable &= keeps_start(view.policy, worker.read_rank, rank)
+                if worker.read_rank is not None:
+                    usable &= keeps_role(worker.read_rank, rank)
                 if worker.run and worker.finished:  # It runs the program's end as it was told.
                     told = worker.run.assignment
                     usable = (told.rank, told.world_size) == (rank, view.world_size)

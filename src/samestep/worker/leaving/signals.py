@@ -8,11 +8,12 @@ under a launcher, the program's own handler of SIGTERM waits until that is done.
 import atexit
 import os
 import signal
+import sys
 import threading
 from contextlib import suppress
-from functools import cache, partial
+from functools import cache
 from signal import SIGALRM, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGXCPU
-from typing import Any
+from typing import Any, NamedTuple
 
 from samestep.core.errors import Exit
 
@@ -47,13 +48,43 @@ def _note_sigterm(*_: object) -> None:
     _terminated = True
 
 
-def _exit_as_killed(handler: Any, *arguments: Any) -> None:
+class _Guarded(NamedTuple):
     """A handler that exits may have cut an export short. So that is not the program's result."""
-    try:
-        handler(*arguments)
-    except SystemExit:
-        atexit.register(signal.raise_signal, signal.SIGKILL)
-        raise SystemExit from None
+
+    handler: Any
+
+    def __call__(self, *arguments: Any) -> None:
+        plain_exit = os._exit
+        vars(os)["_exit"] = lambda _code: _die()
+        try:
+            self.handler(*arguments)
+        except SystemExit:
+            atexit.register(_die)
+            raise SystemExit from None
+        finally:
+            vars(os)["_exit"] = plain_exit
+
+
+def _die() -> None:
+    signal.raise_signal(signal.SIGKILL)
+
+
+@cache
+def guard_sigterm() -> None:
+    """Guards this process's handler of SIGTERM, and each later one. The program sees its own."""
+    inner = sys.modules["_signal"]  # The program may have imported the outer functions by name.
+    plain_set, plain_get, pid = inner.signal, inner.getsignal, os.getpid()
+
+    def shown(handler: Any) -> Any:
+        return handler.handler if isinstance(handler, _Guarded) else handler
+
+    def set_handler(number: int, handler: Any) -> Any:
+        may_cut = number == SIGTERM and callable(handler) and os.getpid() == pid
+        return shown(plain_set(number, _Guarded(handler) if may_cut else handler))
+
+    vars(inner).update(signal=set_handler, getsignal=lambda number: shown(plain_get(number)))
+    if _in_main_thread() and callable(present := plain_get(SIGTERM)):
+        set_handler(SIGTERM, present)
 
 
 def listen() -> int:
@@ -111,9 +142,10 @@ class Signals:
         """Gives the program its handler back, and calls it if SIGTERM has stopped the job."""
         self._read()
         held, self._held = self._held, None
+        if _has_agent and not stopped:
+            guard_sigterm()
         if held is not None and _in_main_thread() and signal.getsignal(SIGTERM) is _note_sigterm:
-            may_cut = callable(held) and not stopped
-            signal.signal(SIGTERM, partial(_exit_as_killed, held) if may_cut else held)
+            signal.signal(SIGTERM, held)
             if stopped and _terminated and callable(held):
                 signal.raise_signal(SIGTERM)
 
