@@ -39,6 +39,7 @@ from samestep.core.messages.agents import ExitOrder, Heartbeat, Process
 from samestep.protocol.leader.copies import uncopied
 from samestep.protocol.member.member import Member
 from samestep.protocol.ports import Value
+from samestep.storage.former_files import FormerFiles
 from samestep.system import patience
 from samestep.system.cores import CORES
 from samestep.system.event_loop import SteadyClock, collect_between_steps, run
@@ -90,7 +91,7 @@ def serve(
         mallopt(_M_TRIM_THRESHOLD, 1 << 30)
         mallopt(_M_MMAP_THRESHOLD, 32 << 20)
 
-    notice = Notice()
+    notice, former = Notice(), FormerFiles.of_agent(folder)
 
     async def main() -> int:
         loop = asyncio.get_running_loop()
@@ -100,13 +101,22 @@ def serve(
             loop,
             data,
             TcpNetwork(loop, coordinators, secret, listen, policy, data.stripes),
-            WorkerProcesses(loop, command, count=workers, threads=threads, logs=logs, notice=notice)
+            WorkerProcesses(
+                loop,
+                command,
+                count=workers,
+                threads=threads,
+                logs=logs,
+                notice=notice,
+                former=former,
+            )
             if caller is None
             else Caller(loop, caller, lambda order: agent.leave(order)),
             BackgroundDisk(
                 loop, folder, checkpoint_dir, deadline_s=policy.deadline_s, is_pool=policy.pool
             ),
             notice,
+            former,
         )
         await agent.disk.open()
         address = agent.network.address
@@ -140,7 +150,9 @@ class Agent:
         workers: WorkerProcesses | Caller,
         disk: BackgroundDisk,
         notice: Notice,
+        former: FormerFiles,
     ) -> None:
+        self._former = former
         self.network, self.workers, self.disk = network, workers, disk
         self.now, self._notice, self._hurries = SteadyClock(), notice, False
         self.data, self._loop, self._busy_poll = data, loop, BusyPoll(loop)
@@ -196,6 +208,7 @@ class Agent:
             self.network.close()
             self._loop.add_signal_handler(signal.SIGINT, self._hurry)
             await self.workers.close(exit_order)
+            self.disk.in_background(partial(self._settle_former_files, exit_order))
             await self._close_disk(exit_order)
         if self.disk.copying and exit_order.code in (Exit.FINISHED, Exit.STOPPED):
             return Exit.FAILED
@@ -204,6 +217,15 @@ class Agent:
         if run_number and is_drained:
             return DRAINED
         return DISMISSED if run_number and exit_order.reason == DISMISSAL else exit_order.code
+
+    def _settle_former_files(self, exit_order: ExitOrder) -> None:
+        """A job that has gone on without this machine may have written them anew."""
+        has_failed = exit_order.code in (Exit.FAILED, Exit.USAGE, Exit.MISMATCH)
+        if has_failed and not exit_order.reason.startswith(TURNED_AWAY):
+            for line in self._former.put_back():
+                log.warning("%s", line)
+        else:
+            self._former.clear()
 
     async def _close_disk(self, exit_order: ExitOrder) -> None:
         """A disk that hangs must not keep the agent. Cutting a write leaves only a draft."""

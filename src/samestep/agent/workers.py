@@ -20,6 +20,8 @@ from samestep.core.messages.workers import Crashing, Ending, FromWorker, ToWorke
 from samestep.data import retry
 from samestep.device import visible
 from samestep.protocol.member.member import Member
+from samestep.storage import former_files
+from samestep.storage.former_files import FormerFiles
 from samestep.storage.sources import inherited_log
 from samestep.system.cores import confine
 from samestep.system.effort import Efforts, is_paused
@@ -49,6 +51,7 @@ class WorkerProcesses:
         threads: int,
         logs: LogFiles,
         notice: Notice,
+        former: FormerFiles,
     ) -> None:
         self._loop, self._count, self._threads = loop, count, threads
         self._new_template = partial(
@@ -59,7 +62,7 @@ class WorkerProcesses:
         self._workers: dict[int, _Worker] = {}
         self._leaving: list[_Worker] = []  # They have been told to exit.
         self._efforts = Efforts(lambda: {x.pid for x in self._children if x.pid})
-        self._notice = notice
+        self._notice, self._former = notice, former
         self._spawned_at = time.monotonic()
         self._closing = False
         self._crash_sites: set[tuple[str, ...]] = set()
@@ -84,8 +87,9 @@ class WorkerProcesses:
         gpus = visible.variables_for(local_rank, self._count)
         standing = retry.NEW if self._member.heartbeats.is_newcomer else retry.SERVED
         pool = {retry.POOL_VARIABLE: standing} if self._member.context.policy.pool else {}
+        former = {former_files.VARIABLE: str(self._former.folder)}
         process.begin(
-            {name: str(value) for name, value in places.items()} | gpus | pool,
+            {name: str(value) for name, value in places.items()} | gpus | pool | former,
             lambda pid: confine(pid, local_rank, self._count, threads=self._threads),
         )
 

@@ -45,6 +45,7 @@ from samestep.worker.self_check import SelfCheck
 from samestep.worker.session import Abandoned, Session
 from samestep.worker.sharded.sharded import Link, Sharded
 from samestep.worker.skipping.again import SecondStart
+from samestep.worker.skipping.overwrites import Overwrites
 from samestep.worker.skipping.watch import Watch
 from samestep.worker.start import first_rank
 from samestep.worker.start.environment import own_files, started_as, with_files
@@ -77,6 +78,7 @@ class Loop:
         self._take_place(admit.rank, admit.world_size)
         self._saved = [] if snapshot is None else carried_in(snapshot)
         self._again, self._watch = SecondStart(admit.step, admit.rank), Watch(self._skips_at)
+        self._overwrites = Overwrites()
         self._snapshot, self._past = snapshot if admit.step else None, admit.past
         if snapshot is not None and not admit.step:
             state.restore(snapshot)
@@ -87,7 +89,7 @@ class Loop:
         needs_first = self._snapshot is not None and state.values and not self._again.skips
         sees_first = not needs_first or self._show_first(session, state)
         self.self_check.begin_preamble(sees_first_state=sees_first)
-        self._has_arrived = False
+        self._has_arrived = self._may_skip = False
         self.is_by_step = False  # See `Report`.
         self.in_pass = False
         self.over = False  # The job has ended, or this worker waits for that.
@@ -142,7 +144,11 @@ class Loop:
 
     def watch_for_skip(self) -> None:
         """Call at the end of `join`, if the job has committed steps."""
-        if (self._state.values or self._lacks_last_data) and not self._again.skips:
+        if not (self._state.values or self._lacks_last_data):
+            return
+        self._overwrites.watch()
+        if not self._again.skips:
+            self._may_skip = True
             texts = {path: text for (_, path), text in own_files().texts.items()}
             self._watch.start(texts, started_as()[1])
 
@@ -161,7 +167,7 @@ class Loop:
             if self._session.launched:
                 go_back_a_step()
         elif self._step == self._limit:
-            self._again.begin(self._end_without_loop)
+            self._again.begin(self._end_without_loop, self._overwrites.for_successor)
         return UsageError(
             f"the program {how}, so it saw only the job's first state. Only the loop restores a "
             "later one, so go through it even if the job has finished. To read a job's state, use "
@@ -170,10 +176,10 @@ class Loop:
 
     def _end_without_loop(self) -> None:
         self._restore()
-        self.finish()
+        self._finish()
 
     def _restore(self) -> None:
-        snapshot, self._snapshot = self._snapshot, None
+        snapshot, self._snapshot, self._may_skip = self._snapshot, None, False
         if snapshot is not None:
             self._state.restore(snapshot)
             self._state.admitted(self._step, self._past)
@@ -193,8 +199,9 @@ class Loop:
             self._session.queue(ReadRank(rank))
         try:
             if self._again.skips:
-                self._again.begin(self._end_without_loop)
+                self._again.begin(self._end_without_loop, {})
                 raise UsageError("the program skipped its loop, and now does not. Run it again")
+            self._overwrites.stop()
             self.self_check.end_preamble()
             self._restore()
         except Exception as error:
@@ -237,11 +244,15 @@ class Loop:
 
     def finish(self) -> None:
         """The program has left its loop on purpose, or has begun none. Waits for the job's end."""
+        self._finish()
+        self._overwrites.end(has_failed=False)
+
+    def _finish(self) -> None:
         self._watch.stop()
         self.over = True
         self.self_check.leave_loop()
         try:
-            if self._snapshot is not None or self._lacks_last_data:
+            if self._may_skip or self._snapshot is not None or self._lacks_last_data:
                 raise self._skips("never asked its loop for a step")
             if self.in_pass:
                 self._end_pass()

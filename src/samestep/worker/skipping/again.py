@@ -30,7 +30,7 @@ class SecondStart:
         """Whether this rank's last worker did not go to its loop."""
         return self._marks % 2 == 1
 
-    def begin(self, end_job: Callable[[], None]) -> None:
+    def begin(self, end_job: Callable[[], None], variables: dict[str, str]) -> None:
         """It returns only if no second start is possible, as in a notebook.
 
         Plain `python` has nobody to replace it, so it calls `end_job`, and replaces itself.
@@ -42,7 +42,7 @@ class SecondStart:
             end_job()
             own_job.end()
             if restart.is_possible():
-                self._leave(lambda _: restart.start_again({_VARIABLE: self._name}))
+                self._leave(lambda _: restart.start_again(variables | {_VARIABLE: self._name}))
 
     def _leave(self, how: Callable[[str], NoReturn]) -> NoReturn:
         did, had, gets = ("goes to", "last", "first") if self.skips else ("skips", "first", "last")

@@ -16,7 +16,7 @@ import socket
 import sys
 import time
 
-from samestep.storage import sources
+from samestep.storage import former_files, sources
 from samestep.system import given_key, opens
 from samestep.system.linux import die_with
 from samestep.system.pools import overcommit
@@ -43,6 +43,7 @@ def main() -> None:
     given_key.take()  # Before the program can see it.
     opens.hide_from_children()
     program.link = int(os.environ["SAMESTEP_AGENT_FD"])
+    program.former_files = os.environ.pop(former_files.VARIABLE, "")
     os.set_inheritable(log, False)
     os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
     listen()

@@ -19,7 +19,7 @@ from typing import Any, NamedTuple
 from samestep.core.errors import UsageError
 from samestep.storage.sources import Sources, new_log
 from samestep.storage.sources import digest_of_source as _digest
-from samestep.system import opens
+from samestep.system import audit, opens
 from samestep.system.own_code import is_own_file
 from samestep.worker.start import patches
 from samestep.worker.start.reach import folders_around, modules_reached, neighbours
@@ -79,7 +79,7 @@ class Files:
         """Call in a worker, just before its program begins."""
 
         def hook(event: str, arguments: tuple[Any, ...]) -> None:
-            if event in _EVENTS and not self._is_busy:
+            if not self._is_busy:
                 self._is_busy = True
                 try:
                     with suppress(OSError, ValueError):
@@ -91,7 +91,7 @@ class Files:
 
         self._native_reads = Sources(new_log())
         opens.listen(read_log=self._native_reads.log, write_log=self._sources.log)
-        sys.addaudithook(hook)
+        audit.listen(_EVENTS, hook)
         calls.around("os", "system", self._tools.awaiting)
         calls.around("subprocess", "Popen.wait", self._tools.awaiting)
 

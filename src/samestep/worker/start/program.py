@@ -31,6 +31,7 @@ class Program:
         self.command, self.directory, script = tuple(command), os.getcwd(), command[0]
         self._calls = Patches()
         self.link: int | None = None  # The descriptor of the link to the agent.
+        self.former_files = ""  # The agent's folder for them.
         self._script, self.sources = script, sources
         self._path = os.path.abspath(script)
         self._loaded: set[tuple[str, str]] = set()

@@ -1,0 +1,25 @@
+"""One audit hook for all listeners, since each hook slows every `id()` and cannot be removed.
+
+This module imports only the standard library.
+"""
+
+import sys
+from collections.abc import Callable, Iterable
+from typing import Any
+
+Listener = Callable[[str, tuple[Any, ...]], None]
+_listeners: dict[str, list[Listener]] = {}
+
+
+def listen(events: Iterable[str], listener: Listener) -> None:
+    """The first to listen is the last to hear, just before the audited call."""
+    if not _listeners:
+        sys.addaudithook(_hook)
+    for event in events:
+        _listeners[event] = [listener, *_listeners.get(event, ())]
+
+
+def _hook(event: str, arguments: tuple[Any, ...]) -> None:
+    if _listeners and event in _listeners:  # It is None while Python shuts down.
+        for listener in _listeners[event]:
+            listener(event, arguments)
