@@ -19,11 +19,11 @@ BEST = 4
 
 @pytest.fixture(params=["whole", "blocks", "pieces"])
 def begin(request):
-    def begin(machines, **options):
+    def begin(machines, coordinators=1, **options):
         policy = Policy(machines, deadline_s=20, machine_timeout_s=1, **options)
         kind = ShardedJob if request.param == "pieces" else Job
         sizes = {"workers": [2] * machines, "steps": 10_000, "slots": 10}
-        job = kind(World(0), coordinators=1, policy=policy, compute_s=0.2, **sizes)
+        job = kind(World(0), coordinators=coordinators, policy=policy, compute_s=0.2, **sizes)
         job.habits.names_at = BEST
         comes_to(job, BEST + 2)
         return job
@@ -131,3 +131,16 @@ def test_the_log_names_what_a_short_notice_leaves_uncopied(begin, monkeypatch):
     assert job.world.run(30, lambda: not leaver.alive)
     assert any(f"steps [0, {BEST}" in each and "so keep the folder" in each for each in said)
     assert {0, BEST} <= set(leaver.last_copies)
+
+
+def test_a_new_leader_goes_on_with_the_copies(begin):
+    job = begin(1, coordinators=3)
+    [leaver], [heir] = job.agents(), add(job, 1)
+    job.world.run(1)
+    [first] = job.ledger.leaders()
+    leaver.member.take_notice(1000)
+    assert job.world.run(30, lambda: first.leader.term.copies.orders)
+    assert heir not in holders(job, BEST)
+    first.die()
+    assert job.world.run(200, lambda: not leaver.alive)
+    assert heir in holders(job, BEST) and leaver.last_copies == ()

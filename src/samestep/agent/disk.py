@@ -30,6 +30,7 @@ from samestep.state.checkpoint_file import cut, is_saved_as
 from samestep.storage.checkpoint_writer import ShareWriter
 from samestep.storage.checkpoints import FOLDER, Checkpoints
 from samestep.storage.claims import FolderClaim, claim_shared, require_unclaimed
+from samestep.storage.own_inputs import keep_inputs
 from samestep.storage.own_jobs import note_as_own
 from samestep.storage.programs import Programs, edition_of
 from samestep.system.atomic import write_durably
@@ -150,9 +151,13 @@ class BackgroundDisk:
                 self._programs.discard(edition)
                 log.warning("the program's files were not kept for a later replay: %s", error)
 
+        def note_in_home() -> None:
+            note_as_own(self.job, start, files)
+            keep_inputs(start)
+
         if (edition := edition_of(start)) not in self._programs:
             self._programs.add(edition)
-            on_a_thread(lambda: note_as_own(self.job, start, files))
+            on_a_thread(note_in_home)
             self._do(work, lambda _: None)
 
     def share(self) -> None:

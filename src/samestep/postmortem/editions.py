@@ -63,16 +63,19 @@ def takeover_step(files: RunFiles, ledger: LedgerReader, step: int) -> int | Non
 
 
 @contextmanager
-def given_to_workers(program: list[SourceFile]) -> Iterator[None]:
-    """The next job that this process launches runs these, whatever is at their paths."""
-    if edited := [each for each in program if _on_disk(each) != each.source]:
+def given_to_workers(program: list[SourceFile], inputs: dict[str, bytes]) -> Iterator[None]:
+    """The next job that this process launches gets these, whatever is at their paths."""
+    edited = [each for each in program if _on_disk(each) != each.source]
+    if edited or inputs:
         log = sources.Sources(sources.new_log())
         for each in edited:
-            path = Path(as_given(each.path))
-            # If the project has moved and left a link, workers come to its files by the new path.
-            for spelling in {str(path), str(path.parent.resolve() / path.name)}:
+            for spelling in _spellings(as_given(each.path)):
                 log.read(as_given(each.module), spelling, each.source)
+        for path, content in inputs.items():
+            for spelling in _spellings(path):
+                log.note_earlier(spelling, content)
         os.environ[sources.VARIABLE] = str(log.log)
+    if edited:
         paths = (os.path.relpath(as_given(each.path)) for each in edited)
         names = ", ".join(each if each.isprintable() else ascii(each) for each in paths)
         print(
@@ -85,6 +88,11 @@ def given_to_workers(program: list[SourceFile]) -> Iterator[None]:
     finally:
         if unused := os.environ.pop(sources.VARIABLE, None):
             os.close(int(unused))
+
+
+def _spellings(path: str) -> set[str]:
+    """If the project has moved and left a link, workers come to its files by the new path."""
+    return {str(file := Path(path)), str(file.parent.resolve() / file.name)}
 
 
 def _on_disk(file: SourceFile) -> bytes | None:

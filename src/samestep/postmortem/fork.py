@@ -97,8 +97,7 @@ def create_fork(
             workers = _size_of_rerun(ledger, at, workers)
             with rerun_to(at, files, ledger, script, workers, trust=trust) as rebuilt:
                 if not rebuilt.same_program and at and ledger.state(at) is None:
-                    may_compare = bool(script) and rebuilt.checked
-                    own = may_compare and own_state(at, files, ledger, workers, trust=trust)
+                    own = rebuilt.checked and own_state(at, files, ledger, workers, trust=trust)
                     _require_state(ledger, at, rebuilt, own or None)
                 source = rebuilt.files
                 checkpoint = _copy_checkpoint(source, source.history(), at, folder, job)

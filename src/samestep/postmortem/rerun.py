@@ -47,6 +47,7 @@ from samestep.protocol.history import edited_inputs
 from samestep.protocol.leader.recovery import latest_restore
 from samestep.storage.archive import Archive
 from samestep.storage.checkpoints import Checkpoints
+from samestep.storage.own_inputs import earlier_inputs
 from samestep.storage.run_files import RunFiles
 from samestep.system.stores import Url
 
@@ -112,6 +113,7 @@ def rerun_to(
     *,
     trust: bool,
     first: int | None = None,
+    own_inputs: bool = False,
 ) -> Iterator[Rerun]:
     """Reruns step `stop - 1`, and all that leads to it. Yields a job with a checkpoint of `stop`.
 
@@ -119,15 +121,18 @@ def rerun_to(
     serve as a check. If the job's own program cannot repeat one of those, it does without them.
     It starts from the newest checkpoint that allows this, or the newest up to step `first`.
     With no `script`, each step is run by the program that the job had then.
+    With `own_inputs`, that program also reads the settings that it read then, if they were kept.
     Without `trust`, a job that this user has not run may not choose any code.
     """
     since = None if script else takeover_step(files, ledger, stop - 1)
     with ExitStack() as stack:
         earlier = None
         if since is not None:
-            leg = rerun_to(since, files, ledger, None, workers, trust=trust)
+            leg = rerun_to(since, files, ledger, None, workers, trust=trust, own_inputs=own_inputs)
             earlier = stack.enter_context(leg).files
-        run = partial(_run, files, ledger, script, workers, first, earlier, trust=trust)
+        run = partial(
+            _run, files, ledger, script, workers, first, earlier, trust=trust, own_inputs=own_inputs
+        )
         yield stack.enter_context(_checked_rerun(run, ledger, stop))
 
 
@@ -139,7 +144,7 @@ def own_state(
         f"samestep: rebuilding step {step} with the job's own program, to compare", file=sys.stderr
     )
     try:
-        with rerun_to(step, files, ledger, None, workers, trust=trust) as own:
+        with rerun_to(step, files, ledger, None, workers, trust=trust, own_inputs=True) as own:
             return own.state(step) if own.same_program and own.checked else None
     except UsageError as error:
         print(f"samestep: {error}", file=sys.stderr)
@@ -196,6 +201,7 @@ def _run(
     end: int,
     *,
     trust: bool,
+    own_inputs: bool,
 ) -> RunResult:
     """Runs a job in `scratch` that saves the state of `stop`, and goes on as far as `end`.
 
@@ -232,7 +238,8 @@ def _run(
     # The job's shared folder is not the rerun's former one, whose checkpoints would all follow it.
     own = (replace(x, shared="") if isinstance(x, View) else x for x in shared_entries(kept))
     write_history(scratch, own, added, "cut for a rerun")
-    with chdir("." if script else directory), given_to_workers(program or []):
+    inputs = earlier_inputs(start, ledger.history.written) if own_inputs else {}
+    with chdir("." if script else directory), given_to_workers(program or [], inputs):
         options = AgentOptions(
             script or command,
             workers=workers or min(view.world_size, _cores(), DEFAULT_WORKERS),

@@ -52,6 +52,9 @@ class Sources:
         self.read_as_of: dict[str, int] = {}  # The `st_mtime_ns` of what native code has read.
         self.inputs: dict[str, dict[str, int]] = {}  # Their first digests, by how each was taken.
         self.forked: dict[str, int] = {}  # By name, the digests of what workers' forks have run.
+        self.earlier: dict[
+            str, bytes
+        ] = {}  # What a rerun is to read from inputs that have changed.
         self.log, self._offset = log, 0
         self._run: dict[str, bytes] = {}
         self._paths: dict[tuple[str, str], list[str]] = {}
@@ -91,6 +94,9 @@ class Sources:
     def note_forked(self, name: str, digest: int) -> None:
         if name not in self.forked:
             self._add("forked", name, "", digest)
+
+    def note_earlier(self, path: str, content: bytes) -> None:
+        self._add("earlier", "", path, content.decode("latin-1"))
 
     def first_input(self, path: str, how: str, digest: int) -> int:
         self.catch_up()
@@ -134,6 +140,8 @@ class Sources:
             self.read_as_of.setdefault(os.path.normpath(path), value)
         elif kind == "forked":
             self.forked.setdefault(module, value)
+        elif kind == "earlier":
+            self.earlier.setdefault(path, value.encode("latin-1"))
         elif kind == "input":
             self.inputs.setdefault(path, {}).setdefault(module, value)
         else:

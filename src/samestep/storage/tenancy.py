@@ -16,8 +16,8 @@ import secrets
 import struct
 import threading
 import time
-from collections.abc import Callable, Iterable, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from functools import partial
 from math import inf
 from pathlib import Path
@@ -40,6 +40,7 @@ _OF_A_POOL = b" of a pool"  # It ends the name of a pool's own coordinators, whi
 _FLOCK = struct.Struct("hhqqi0q")  # The kernel's `struct flock`.
 _ENOTSUPP = 524  # The kernel's own, which some parallel file systems let through.
 _NO_LOCKS = errno.ENOSYS, errno.ENOLCK, errno.ENOTSUP, errno.EINVAL, _ENOTSUPP
+_DEAD_FILE = errno.ESTALE, errno.EIO, errno.ENOTCONN, errno.ESHUTDOWN, errno.EBADF
 
 
 def require_own_shared(folder: Location | None) -> None:
@@ -129,7 +130,7 @@ class Tenancy:
 
         Raises `UsageError` if the folder is in use, and `DataError` if it cannot be written to.
         """
-        with self._turn, trying_to(f"write to {self._folder}"):
+        with self._turn, trying_to(f"write to {self._folder}"), self._through_new_mounts():
             if not self._lock(_PATIENCE_S):
                 self._renew()
             elif self._lock_file is not None and time.monotonic() > self._signed_at + RENEW_S / 2:
@@ -172,6 +173,18 @@ class Tenancy:
             thread = threading.Thread(target=remove, daemon=True)
             thread.start()
             thread.join(_PATIENCE_S)
+
+    @contextmanager
+    def _through_new_mounts(self) -> Iterator[None]:
+        """A file that was open when its mount was lost stays dead, so the next hold locks anew."""
+        try:
+            yield
+        except OSError as error:
+            if error.errno in _DEAD_FILE and (lock := self._lock_file) is not None:
+                self._lock_file = None
+                with suppress(OSError):
+                    os.close(lock)
+            raise
 
     def _name(self, coordinators: Iterable[str]) -> bytes:
         return ",".join(sorted(coordinators)).encode() + self._kind

@@ -21,7 +21,7 @@ from samestep.storage.sources import Sources, new_log
 from samestep.storage.sources import digest_of_source as _digest
 from samestep.system import audit, opens
 from samestep.system.own_code import is_own_file
-from samestep.worker.start import patches
+from samestep.worker.start import earlier_inputs, patches
 from samestep.worker.start.reach import folders_around, modules_reached, neighbours
 from samestep.worker.start.tools import Tools, changed_at
 
@@ -89,6 +89,8 @@ class Files:
             if event in ("open", "os.rename") and not isinstance(arguments[0], int):
                 opens.ignore_next()
 
+        if self._sources.earlier:
+            earlier_inputs.serve(self._sources)
         self._native_reads = Sources(new_log())
         opens.listen(read_log=self._native_reads.log, write_log=self._sources.log)
         audit.listen(_EVENTS, hook)
@@ -332,4 +334,4 @@ def _caller() -> str:
 
 def _is_standard(file: str) -> bool:
     is_pythons = file.startswith(("<frozen ", _STDLIB)) and "/site-packages/" not in file
-    return is_pythons or file == patches.__file__
+    return is_pythons or file in (patches.__file__, earlier_inputs.__file__)

@@ -1,0 +1,44 @@
+"""Writes that no choice of the job's can put right, and a proof that only `run` makes."""
+
+import pytest
+
+from tests.interface.small_jobs import run, write
+from tests.interface.test_carried_data import edit
+from tests.interface.test_no_step_left import LOOP
+from tests.open.expected import expect, open_bug
+
+pytestmark = pytest.mark.slow
+
+
+@open_bug("lost-pass-counts-as-replayed-rest")
+def test_a_replay_makes_up_the_guarded_write_of_a_lost_pass(shell):
+    loop = """
+    if (job.rank, n) == (0, 3) and not step.replayed: die_once(); once("written")
+    assert not ((job.rank, n) == (0, 9) and once("raised"))
+    """
+    write(shell, loop=loop)
+    run(shell, workers=3)
+    assert (shell.folder / "died").exists() and (shell.folder / "raised").exists()
+    expect((shell.folder / "written").exists())
+
+
+@open_bug("skipped-loop-has-one-state")
+def test_an_export_above_the_skip_that_spares_an_existing_file_has_the_last_weights(shell):
+    write(shell)
+    export = "if job.restarted and once('exported'): np.savetxt('exported', state['w'], '%d')"
+    edit(shell, LOOP, f"{export}\n    {LOOP[:-1]} if not job.restarted else ():")
+    for _ in range(2):
+        run(shell, workers=1)
+    expect((shell.folder / "exported").read_text().split() == ["12", "12"])
+
+
+@open_bug("launch-refuses-until-before-an-edit")
+def test_a_launch_with_other_arguments_stops_at_any_earlier_step(shell):
+    write(shell, before="state['large'] = np.zeros(3 << 20)")
+    shell.environment["SAMESTEP_SECRET"], (host, port) = shell.secret, shell.address().split(":")
+    line = "launch", "--dir", "run", "--hosts", host, "--port", port, "--workers", 1
+    shell.run(*line, "--until", 6, "train.py", code=75)
+    second = shell.start(*line, "--until", 3, "train.py", "another argument")
+    if (code := second.process.wait()) != 75:
+        assert code == 2 and "the ledger has no state of step 3" in second.err
+    expect(code == 75)
