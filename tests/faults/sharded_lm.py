@@ -33,7 +33,7 @@ def mean_loss(part):
     return model(torch.from_numpy(TEXT[part.ids[:, None] + np.arange(9)]).long()).float()
 
 
-passing("starting", 0, os.environ.get("RANK"))
+passing("starting", 0, int(os.environb.get(b"RANK", b"0")))
 data = samestep.Manifest.from_counts([5000])
 layout = {"slots": 7, "balance": True, "steps": options.steps}
 with samestep.join(data, seed=5, global_batch=14, state=state, **layout) as job:

@@ -163,10 +163,19 @@ def test_an_export_above_the_choice_is_refused_only_afterwards(shell):
     assert exported(shell) == ["0.0"] * 3
 
 
-@pytest.mark.xfail(strict=True, reason="skipped-loop-has-one-state")
-def test_a_program_that_skips_its_loop_can_export_what_training_has_changed(shell):
+@pytest.mark.parametrize("first", ["state['w'].copy()", "float(state['w'][0])"])
+def test_a_program_that_skips_its_loop_and_needs_both_states_keeps_its_export(shell, first):
     write(shell, inside=f"w = state['w'] - first; {SAVE}")
-    edit(shell, LOOP, f"first = state['w'].copy()\n    {LOOP[:-1]} if not {OWN_FILE} else ():")
+    edit(shell, LOOP, f"first = {first}\n    {LOOP[:-1]} if not {OWN_FILE} else ():")
+    run(shell, workers=1)
+    assert "makes `first` from the first" in run(shell, workers=1, code=2).err
+    assert exported(shell) == ["12", "12"]
+
+
+def test_but_it_may_keep_a_view_of_the_state_and_what_it_only_prints_or_replaces(shell):
+    above = "w, shown, score = state['w'][:], int(state['w'][0]), float(state['w'][0])"
+    write(shell, inside=f"print(shown); score = 0; w = w + score; {SAVE}")
+    edit(shell, LOOP, f"{above}\n    {LOOP[:-1]} if not {OWN_FILE} else ():")
     for _ in range(2):
         run(shell, workers=1)
         assert exported(shell) == ["12", "12"]

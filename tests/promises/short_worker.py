@@ -112,7 +112,7 @@ def mark_model():
 
 data = samestep.Manifest.from_counts([211])
 settings = {"steps": plan["steps"], "balance": plan.get("balance", False)}
-if not first_time(f"started-{os.environ['RANK']}"):
+if not first_time(f"started-{int(os.environb[b'RANK'])}"):
     time.sleep(plan.get("restart seconds", 0))
 with samestep.join(data, seed=1, global_batch=8, slots=4, state=state, **settings) as job:
     for step, total in job.map_reduce(gradient):

@@ -292,7 +292,7 @@ def main():
     if args.stall_every:
         record = Stalling(record, args.stall_every)
     program = Program(spec, record)
-    if os.environ["RANK"] != "0":
+    if os.environb[b"RANK"] != b"0":  # Unwatched, since this program keeps no rank.
         program.state["weights"] += 1  # Rank 0's initial state must replace this.
     ramp = workload.batch_ramp(spec)
     record(records.Joining(spec, args.steps))

@@ -16,6 +16,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from samestep.core.blocks import BLOCK_BYTES
+from samestep.core.carried import listed
 from samestep.core.entries import Start
 from samestep.core.errors import JobFailed, UsageError
 from samestep.core.messages.agents import Action
@@ -147,15 +148,27 @@ class Loop:
         if not (self._state.values or self._lacks_last_data):
             return
         self._overwrites.watch()
-        if not self._again.skips:
-            self._may_skip = True
+        self._may_skip = not self._again.skips
+        if self._may_skip or self._again.as_before:
             texts = {path: text for (_, path), text in own_files().texts.items()}
             self._watch.start(texts, started_as()[1])
 
     def _skips_at(self, place: str) -> None:
         if not self._session.open or self.failure is not None:
             return
-        error = self._skips(f"has skipped its loop, at {place}")
+        is_last = self._step == self._limit and not self._lacks_last_data
+        agrees = self.self_check.skip_loop(self._saved, self.rank) if is_last else {}
+        if self._may_skip:
+            self._again.as_before = [name for name in agrees if agrees[name]]
+            error = self._skips(f"has skipped its loop, at {place}")
+        elif names := [x for x in self._again.as_before if not agrees.get(x, True)]:
+            error = UsageError(
+                f"the program has skipped its loop, at {place}, so it has only the job's last "
+                f"state. But it makes {listed(names)} from the first. Go through the loop even if "
+                "the job has finished, which costs nothing"
+            )
+        else:
+            return
         if self._session.launched:
             end_program(error)  # At once, since a `finally` may save the state too.
         self.give_up(error)

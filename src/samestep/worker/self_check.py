@@ -13,6 +13,7 @@ from samestep.core.messages.agents import Findings
 from samestep.state.digest import StateDigests, changed_names, period, survey
 from samestep.state.outside.carried import Carried
 from samestep.state.outside.preamble import Preamble
+from samestep.state.outside.restoring import share_of
 from samestep.state.state import State
 from samestep.worker.function_digests import reached_by
 from samestep.worker.glance import Glance
@@ -80,6 +81,11 @@ class SelfCheck:
         self._state.modes.end_preamble()
         self._preamble.end()
         self._made = {} if self._preamble.saw_first_state else self._preamble.digests()
+
+    def skip_loop(self, saved: Sequence[bytes | None], rank: int) -> dict[str, bool]:
+        """Call in place of `end_preamble`. See `Preamble.agreement`."""
+        share = share_of(saved, rank)
+        return self._preamble.agreement([*share.own, *share.common]) if share else {}
 
     def begin_loop(self, saved: Sequence[bytes | None], rank: int, step: int) -> None:
         """`saved` has what each rank's `carried_bytes` gave for the restored checkpoint."""

@@ -18,12 +18,14 @@ from samestep.core.entries import digest_of
 from samestep.state.outside import clocks
 from samestep.state.outside.census import Census, Known, Opened, Path
 from samestep.state.outside.changes import Change
+from samestep.state.outside.frames import names_read
 from samestep.state.outside.kinds import is_own_code
 from samestep.state.outside.modules import ROOT
 from samestep.state.outside.parts import containers, objects
 from samestep.state.outside.parts.base import CONTENT, Elements
 from samestep.state.outside.parts.tables import Cells
 from samestep.state.outside.plain import NOT_PLAIN, plain_node
+from samestep.state.outside.relative import prints_in
 from samestep.state.outside.roots import find_roots
 from samestep.state.outside.samples import Sampler
 from samestep.state.outside.saved import Saved
@@ -61,6 +63,19 @@ class Preamble:
             if not self.saw_first_state and sample != self._samples[path]
             if restored.isdisjoint(path[: at + 1] for at in range(len(path)))
         }
+
+    def agreement(self, saved: Collection[Change]) -> dict[str, bool]:
+        """Call where the program skips its loop, in place of `end`.
+
+        Of the variables that it has yet to use, it says which are as they were before that loop.
+        """
+        theirs = {x.path[1:]: x.node for x in saved if is_record(x)}
+        roots, found = find_roots({})[0], dict[str, bool]()
+        for path, _, sample in _samples(self._values) if theirs else ():
+            frame, name = roots[str(path[0])].value, _variable(path)
+            if path in theirs and type(frame) is FrameType and _is_used(frame, name):
+                found[name] = found.get(name, True) and sample == theirs[path]
+        return found
 
     def digests(self) -> dict[str, int]:
         """By variable, for a proof."""
@@ -101,6 +116,16 @@ def _samples(values: dict[Any, Any]) -> Iterable[tuple[Path, object, int]]:
 
 def _is_read_later(frame: FrameType, name: str) -> bool:
     return name in _loaded(frame.f_code, frame.f_lasti)
+
+
+def _is_used(frame: FrameType, name: str) -> bool:
+    """Whether its value is more than printed, before the variable gets another."""
+    code, offset = frame.f_code, frame.f_lasti
+    if any(name in x.co_names + x.co_freevars for x in code.co_consts if type(x) is CodeType):
+        return True
+    ahead = (x for x in dis.get_instructions(code) if x.offset >= offset and x.argval == name)
+    is_replaced = next((x.opname for x in ahead), "") in ("STORE_NAME", "STORE_FAST")
+    return not is_replaced and name in names_read(code, offset, prints_in(code))
 
 
 @cache

@@ -3,7 +3,6 @@
 import os
 import sys
 from collections.abc import Callable
-from itertools import count
 from typing import NoReturn
 
 from samestep.worker.ending import be_replaced
@@ -21,9 +20,11 @@ class SecondStart:
         self._name = f"rank {rank} starts again at step {step}"
         if self._log:
             self._log.catch_up()
-            self._marks = next(x for x in count() if f"{self._name}, {x}" not in self._log.times)
-        else:
-            self._marks = int(os.environ.pop(_VARIABLE, "") == self._name)
+        events = self._log.times if self._log else [os.environ.pop(_VARIABLE, "")]
+        marks = [x.partition(":")[2] for x in events if x.startswith(f"{self._name}, ")]
+        self._marks = len(marks)
+        # The variables that the first state makes as it did in the run that went through the loop.
+        self.as_before = "".join(marks[-1:]).split()
 
     @property
     def skips(self) -> bool:
@@ -35,14 +36,15 @@ class SecondStart:
 
         Plain `python` has nobody to replace it, so it calls `end_job`, and replaces itself.
         """
+        mark = f"{self._name}, {self._marks}: {' '.join(self.as_before)}"
         if self._log:
-            self._log.note_time(f"{self._name}, {self._marks}")
+            self._log.note_time(mark)
             self._leave(be_replaced)
         if not self.skips and own_job.is_running():
             end_job()
             own_job.end()
             if restart.is_possible():
-                self._leave(lambda _: restart.start_again(variables | {_VARIABLE: self._name}))
+                self._leave(lambda _: restart.start_again(variables | {_VARIABLE: mark}))
 
     def _leave(self, how: Callable[[str], NoReturn]) -> NoReturn:
         did, had, gets = ("goes to", "last", "first") if self.skips else ("skips", "first", "last")

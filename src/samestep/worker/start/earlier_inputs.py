@@ -25,7 +25,7 @@ def serve(sources: Sources) -> None:
         with plain(memfd_create("input"), "wb", buffering=0) as copy:
             copy.write(sources.earlier[path])
             opened = plain(f"/proc/self/fd/{copy.fileno()}", mode, *rest, **keywords)
-        binary = getattr(opened, "buffer", opened)
+        binary: Any = getattr(opened, "buffer", opened)
         getattr(binary, "raw", binary).name = os.fspath(file)
         return opened
 

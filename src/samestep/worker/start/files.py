@@ -326,7 +326,7 @@ def _is_text(path: str) -> bool:
 
 def _caller() -> str:
     """The file of the code that made the audited call, perhaps by way of the standard library."""
-    frame = sys._getframe(3)
+    frame = sys._getframe(4)
     while frame.f_back and _is_standard(frame.f_code.co_filename):
         frame = frame.f_back
     return frame.f_code.co_filename
