@@ -1,6 +1,7 @@
 """An exit 0 is never given for an export or a checkpoint that left with its machine."""
 
 import os
+import shutil
 import signal
 from pathlib import Path
 
@@ -99,3 +100,14 @@ def test_a_handler_that_is_set_after_the_loop_can_be_read_and_put_back(shell):
     """
     write(shell, after=after)
     assert "HEARD" in run(shell, workers=1).out
+
+
+def test_a_copy_with_no_note_leaves_its_originals_shared_folder_alone(shell):
+    write(shell)
+    run(shell, "--checkpoint-dir", "job/shared", "--until", 5, workers=1, folder="job/run", code=75)
+    (shell.folder / "job/run/run.json").unlink()
+    shutil.copytree(shell.folder / "job", shell.folder / "copy")
+    assert "may be a copy" in run(shell, workers=1, folder="copy/run", code=2).err
+    run(shell, "--checkpoint-dir", "copy/shared", workers=1, folder="copy/run")
+    assert Target.of_run(shell.folder / "job/shared").status().committed_steps == 5
+    run(shell, workers=1, folder="job/run")

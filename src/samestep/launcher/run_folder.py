@@ -77,11 +77,12 @@ class RunFolder(RunFiles):
                     f"{self.path} is a copy of {original}, and would change that run's shared "
                     f"folder. Copy {before} too, and name the copy with --checkpoint-dir"
                 )
-            if self.may_be_copy():
+            if theirs := before if self.may_be_copy() else self._unnoted_shared():
                 raise UsageError(
-                    f"{self.path} may be a copy of the run that was in {self.former_path()}, and "
-                    f"would change that run's shared folder. If it takes that run's place, give "
-                    f"--checkpoint-dir {before}. If not, copy that folder too, and name the copy"
+                    f"{self.path} may be a copy of the run that was in "
+                    f"{self.former_path() or self._path_in_views}, and would change that run's "
+                    f"shared folder. If it takes that run's place, give --checkpoint-dir {theirs}. "
+                    "If not, copy that folder too, and name the copy"
                 )
             if before and not self._is_users_choice(before):
                 raise own_jobs.not_chosen(before, str(self._note))
@@ -93,6 +94,14 @@ class RunFolder(RunFiles):
             )
         own_jobs.note_as_chosen(given)
         return given, False
+
+    def _unnoted_shared(self) -> str | None:
+        """The ledger's shared folder, if `run.json` is gone and the job last ran elsewhere."""
+        if self._note.exists() or self.shared():
+            return None
+        if (former := self._path_in_views) is None or self._is_at(former):
+            return None
+        return "".join(self._own_history().shared_folders[-1:])
 
     def _is_users_choice(self, shared: Location) -> bool:
         """This folder may be a stranger's, who can write any note, and any claim on their store."""

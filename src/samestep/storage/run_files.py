@@ -217,7 +217,9 @@ class RunFiles:
         """An earlier release's `launch` noted no place, but its views name each agent's folder."""
         own, found = {each.name for each in self.folders_of("agent")}, None
         with suppress(DataError, UsageError):
-            for payload in most_advanced_log(self.folders_of("coordinator")).payloads:
+            ledgers = self.folders_of("coordinator")
+            log = most_advanced_log(ledgers, spare=len(ledgers) - 1) if ledgers else None
+            for payload in log.payloads if log else ():
                 if isinstance(view := entries.decode(payload), entries.View):
                     homes = [Path(as_given(x.home).partition(":")[2]) for x in view.machines]
                     places = [home.parent for home in homes if home.name in own]
