@@ -1,4 +1,4 @@
-# A list of losses turned the self-test off (open)
+# A list of losses turned the self-test off
 
 **Found by** an independent test of carried data.
 
@@ -6,8 +6,11 @@
 
 **Cause.** The restarted worker got a copy of the live state, which has no carried data. So such a job had no self-test.
 
-**An attempt, 7700854d.** It saves the step first. The next view begins from that checkpoint, and keeps the workers that are already there. So only the restarted one reads it, and gets its own data back.
+**Fix.** It saves the step first. The next view begins from that checkpoint, and keeps the workers that are already there. So only the restarted one reads it, and gets its own data back.
 Such a job goes back to a checkpoint at the loss of any keeper, so only a resume by new agents has the test.
 
-**Why it was taken back.** It mended the case. But if the job had named data as unsaved, the restarted rank could not get that back, and a correct job exited 2. Three tests of `tests/promises/test_short_jobs.py` showed it.
-A next attempt must leave the test out for such a job.
+**Test.** `tests/interface/test_self_test_with_data.py`.
+
+**Cost.** One checkpoint that a step waits for, and one worker's start, at each resume on several workers.
+
+**What is left.** The first resume after an edit has no such test. The edit may yet be refused, and its checkpoint would have replaced the one with the earlier program's data. Nor has a job under `--recover lossy`.

@@ -224,6 +224,7 @@ class View(Record, frozen=True, tag=2):
     survivor: int | None = None  # The rank that waits `ahead`. Until then it holds no slot.
     shards: Shards | None = None  # At step 0 there are no pieces yet.
     launch: Launch | None = None  # That of the machines, if `samestep launch` runs them.
+    tested_rank: int | None = None  # The self-test restores only this one from the checkpoint.
 
     @property
     def piece_sources(self) -> tuple[Machine, ...]:

@@ -459,7 +459,7 @@ class History:
 
     def _take_rows_back(self, view: View) -> None:
         """What the callback has collected goes back with the rest of rank 0's carried data."""
-        if self.collects and view.survivor != 0:
+        if self.collects and view.survivor != 0 and not view.tested_rank:
             known = self.checkpoints.get(view.start)
             had = known.delivered if known and view.start else None
             if had is None and view.start == self.origin:

@@ -17,7 +17,8 @@ on *trial*: the ledger notes its results, and the job must arrive at them from a
 No proof sees a variable outside `state` that a resume resets on all ranks alike. The *self-test*
 looks for one: it puts the first new step on trial, and restarts one worker, whose variables then
 differ from the others'. It finds mistakes, and proves nothing. A pool that has just taken a machine
-in has had that test.
+in has had that test. A job with carried data first saves that step, and the restarted worker gets
+its own data back from that checkpoint.
 """
 
 import re
@@ -26,7 +27,7 @@ from enum import Enum, auto
 from itertools import pairwise, takewhile
 
 from samestep.core.carried import MADE, listed
-from samestep.core.entries import Commit, Policy, Restart, StateSource, Trial, View
+from samestep.core.entries import Commit, Policy, Recover, Restart, StateSource, Trial, View
 from samestep.core.errors import Exit, without_traceback
 from samestep.core.messages.agents import ExitOrder, Heartbeat, Trust
 from samestep.protocol.agreement import changes
@@ -111,7 +112,7 @@ def witness(view: View, heartbeats: Sequence[Heartbeat]) -> int | None:
 
 
 def self_test_step(
-    history: History, view: View, policy: Policy, heartbeats: Iterable[Heartbeat]
+    history: History, view: View, policy: Policy, heartbeats: Sequence[Heartbeat]
 ) -> int | None:
     """The step at which a view that is just beginning runs the self-test, if it does."""
     stateless = history.start is not None and history.start.settings.stateless
@@ -128,8 +129,11 @@ def self_test_step(
     # An empty pool keeps its program, unless a launcher of all its agents resumes it.
     if history.runs.is_proven_pool and not any(each.process.crew for each in heartbeats):
         resumed &= not _has_taken_in(history)
-    # The worker that it restarts would lose the carried data that it has just been given.
-    return history.cursor if resumed and policy.self_test and not history.checks.saved else None
+    if history.checks.saved:
+        # Such a job goes back at the loss of any keeper, which is no resume.
+        resumed &= policy.recover is Recover.LATEST and not any(x.enlisted for x in heartbeats)
+        resumed &= not history.checks.unsaved  # The restarted rank would lose that.
+    return history.cursor if resumed and policy.self_test else None
 
 
 def trial_of(commit: Commit, history: History, *, disputed: bool, self_test: bool) -> Trial | None:
@@ -166,7 +170,8 @@ def _has_taken_in(history: History) -> bool:
 
 
 def _is_self_test(view: View) -> bool:
-    return view.planned and view.restores and view.source is StateSource.LIVE
+    is_by_copy = view.planned and view.restores and view.source is StateSource.LIVE
+    return is_by_copy or view.tested_rank is not None
 
 
 # What the user is told when a proof fails.
@@ -210,9 +215,10 @@ def with_last_restart(exit_order: ExitOrder, history: History) -> str:
     """Notes the last restart, if that may have exposed the cause."""
     ranks_differ = exit_order.code in (Exit.MISMATCH, Exit.NOT_REPRODUCIBLE)
     views = reversed(history.recent_views)
+    since_resume = takewhile(lambda x: x.source is StateSource.LIVE or _is_self_test(x), views)
     suspects = [
         view
-        for view in takewhile(lambda each: each.source is StateSource.LIVE, views)
+        for view in since_resume
         if view.restores and view.start > history.origin
         if ranks_differ or (_is_self_test(view) and history.cursor <= view.start + 1)
     ]

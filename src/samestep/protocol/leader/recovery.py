@@ -11,7 +11,7 @@ from samestep.core.messages.agents import Heartbeat, Trust
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History
 from samestep.protocol.leader import carried, shards
-from samestep.protocol.leader.proofs import least_trust
+from samestep.protocol.leader.proofs import least_trust, rank_to_restart
 from samestep.protocol.old_runs import would_lack_modes
 
 # A member reports this as its trouble. The job halts only if no live machine has a checkpoint.
@@ -32,6 +32,7 @@ class Recovery(NamedTuple):
     ahead: int = 0
     failed_pass: int | None = None
     survivor: int | None = None
+    tested_rank: int | None = None
 
     @property
     def is_initial(self) -> bool:
@@ -105,7 +106,7 @@ def reason_to_go_back(
         missed_break = view.start == history.broke_at and _must_break_again(history, heartbeats)
         lost_pass = missed_break or any(heartbeat.loop.rewind for heartbeat in heartbeats)
         return "a worker ended during the roll call, and its pass must run again" * lost_pass
-    excused = view.unproven and not history.edited
+    excused = (view.unproven and not history.edited) or view.tested_rank is not None
     is_late = view.start > latest_restore(history, policy, heartbeats) and not excused
     return "the workers must replay from an earlier step" * is_late
 
@@ -202,6 +203,11 @@ def plan_recovery(
     answers = [heartbeats[each.id] for each in machines]
     old = (heartbeats.get(each.id) for each in (history.view.machines if history.view else ()))
     failing = [each for each in old if each and each.loop.rewind]  # These may be left out.
+    step, goes_back = history.cursor, failing or policy.recover is not Recover.LATEST
+    rank = None if goes_back else _tested_with_data(history, machines, answers)
+    if rank is not None and (found := newest_checkpoint(history, heartbeats, step, step)):
+        recovery = plan(step, StateSource.CHECKPOINT, found[0].digest, found[1])
+        return recovery._replace(tested_rank=rank)
     last = latest_restore(history, policy, answers + failing)
     live, holders = (-1, []) if failing else _live_state(history, machines, heartbeats, policy)
     stateless = carried.needs_no_checkpoint(history)
@@ -245,6 +251,18 @@ def plan_recovery(
             "they cannot be replayed here. Bring a checkpoint back, or fork again.",
         )
     return plan(0, StateSource.FRESH, initial.digest if initial else None, [machines[0]])
+
+
+def _tested_with_data(
+    history: History, machines: Sequence[Machine], answers: Sequence[Heartbeat]
+) -> int | None:
+    """The self-test's rank, if it needs its carried data back, and no other worker was lost."""
+    rank, view = rank_to_restart(history), history.view
+    if rank is None or not (history.checks.saved and view and view.machines == tuple(machines)):
+        return None
+    trusts = [trust for each in answers if each.step == history.cursor for trust in each.trust]
+    lacking = [at for at, trust in enumerate(trusts) if trust is not Trust.TRUSTED]
+    return rank if len(trusts) == view.world_size and lacking == [rank] else None
 
 
 def _live_state(

@@ -190,6 +190,7 @@ class Running:
                 return Matched(self._tally.step, state_check(self._tally, term.history))
             self._tally.checked &= not self._cover.owes_passes
             testing = term.directive.step == self._self_test_step and not term.stop_requested
+            testing &= not (term.history.checks.saved and self._tally.findings.unsaved)
             late = self._cover.following if self._cover.owes_passes else ()
             term.delivery.voted(self._tally, late)
             closed = close_step(
@@ -475,6 +476,8 @@ class Running:
         """Begins an attempt at the step, and returns the directive that must be announced next."""
         term, until = self._term, self._term.roster.policy.until
         self._stopping.open(step, checked=self._tally.checked)
+        if step == self._self_test_step and term.history.checks.saved:
+            self._save_for_self_test(step)
         self._nears_stop = term.stop_requested or step + 1 == until
         self._last_tally, self._tally = self._tally, Tally(self._view.number, step)
         self._opened_serial, self._opened_at = term.directive.serial + 1, term.port.now()
@@ -492,6 +495,14 @@ class Running:
         is_short = not term.balances and self._witness == 0 and term.unbegun == step
         self._hashes, term.unbegun = is_short or bool(self._unproven_followers()), None
         return self._directive_for(step)
+
+    def _save_for_self_test(self, step: int) -> None:
+        """The restarted worker needs its data back. An edit may yet be refused, and saves none."""
+        term = self._term
+        if self._stopping.closes or step == term.history.limit or term.history.is_unproven:
+            self._self_test_step = None
+        else:
+            term.checkpoint_schedule.begin(step, term.port.date(), essential=True)
 
     def _directive_for(self, step: int) -> Directive:
         term, history, policy = self._term, self._term.history, self._term.roster.policy

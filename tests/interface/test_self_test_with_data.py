@@ -1,0 +1,45 @@
+"""The self-test also runs in a job with carried data, and costs none of it."""
+
+import json
+
+import pytest
+
+from .small_jobs import result, run, write
+
+pytestmark = pytest.mark.slow
+
+BEFORE = """
+    import ctypes, json
+    libc, seen = ctypes.CDLL(None), []
+"""
+
+
+def test_hidden_state_is_found_beside_a_list(shell):
+    write(shell, before=BEFORE, loop="seen.append(n); state['w'] += libc.rand() * (n >= 5)")
+    run(shell, "--until", 5, workers=3, code=75)
+    assert "started anew at step 5" in run(shell, workers=3, code=4).err
+
+
+@pytest.mark.parametrize(("machines", "workers"), [(1, 2), (4, 1)])
+def test_the_restarted_rank_gets_its_own_data_back(shell, machines, workers):
+    before = BEFORE + "    open('starts', 'a').write('.')"
+    after = "json.dump(seen, open(f'seen{job.rank}', 'w'))"
+    write(shell, before=before, loop="seen.append(n * job.rank)", after=after)
+    run(shell, "--machines", machines, "--until", 5, workers=workers, code=75)
+    assert result(run(shell, "--machines", machines, workers=workers)) == 12
+    ranks = range(machines * workers)
+    assert (shell.folder / "starts").stat().st_size == 2 * len(ranks) + 1
+    for rank in ranks:
+        assert json.loads((shell.folder / f"seen{rank}").read_text()) == [
+            n * rank for n in range(12)
+        ]
+
+
+@pytest.mark.parametrize("made_in", [1, 4])
+def test_no_rank_is_restarted_that_has_unsaved_data(shell, made_in):
+    before = "seen, rest = [], None; open('starts', 'a').write('.')"
+    loop = f"seen.append(n); rest = (x for x in range(99)) if n == {made_in} else rest"
+    write(shell, before=before, loop=loop, after="next(rest)")
+    run(shell, "--until", 5, workers=2, code=75)
+    assert result(run(shell, workers=2)) == 12
+    assert (shell.folder / "starts").stat().st_size == 4
