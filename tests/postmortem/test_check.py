@@ -50,3 +50,10 @@ def test_timings_and_caches_may_differ(shell):
     loop = "rows.append([n, last and last.number]); last = step; took.append((n, time.time()))"
     write(shell, before=before, loop=loop, after="print(rows, took)")
     check(shell, "--workers", 1, "--steps", 4, code=0)
+
+
+def test_a_callback_that_collects_its_rows_passes(shell):
+    write(shell, before="rows = []", loop="step.metrics['a'] = n", after="print(rows)", steps=90)
+    script, hook = shell.folder / "train.py", "job.on_metrics(lambda at, row: rows.append(at))"
+    script.write_text(script.read_text().replace("for step,", f"{hook}\n    for step,"))
+    assert "every restore gave the bits" in check(shell, "--workers", 1, "--steps", 20, code=0).out

@@ -181,3 +181,15 @@ def test_no_command_calls_the_store_that_their_note_names(shell, line):
         shell.until(lambda: command.process.poll() is not None or select([server], [], [], 0)[0])
         assert not select([server], [], [], 0)[0]
     assert url in command.ends_with(2).err
+
+
+@pytest.mark.parametrize(("theirs", "code"), [("mine", 0), ("ran", 2)])
+def test_their_ledger_chooses_no_key_of_an_evaluation(shell, theirs, code):
+    sums = "job.evaluate(samestep.Manifest.from_counts([4]), lambda _: {key: 1}, batch=2)"
+    loop = f"for name in {sums}: open(name, 'w').close()"
+    write(shell, before="key = os.environ['KEY']", loop=loop)
+    home = {"XDG_STATE_HOME": str(shell.folder / "their home"), "KEY": theirs}
+    shell.run(*RUN, "--until", 4, "train.py", code=75, env=home)
+    (shell.folder / theirs).unlink()
+    told = shell.run(*RUN, "train.py", code=code, env={"KEY": "mine"}).err
+    assert not has_run(shell) and ("the key 'ran'" in told) == bool(code)

@@ -65,6 +65,11 @@ def test_a_librarys_message_is_scrubbed():
     assert scrubbed("401, url='http://u:p@host/a?token=t'") == "401, url='http://host/a'"
 
 
+def test_a_login_is_scrubbed_where_a_library_quotes_it_as_a_name():
+    split_off("s3://key:hidden@unused/job")
+    assert scrubbed('Invalid bucket name "key:hidden@unused"') == 'Invalid bucket name "unused"'
+
+
 class Guarded(SimpleHTTPRequestHandler):
     def send_head(self):
         login = base64.b64encode(f"user:{PASSWORD}".encode()).decode()

@@ -6,6 +6,7 @@ is blind to whatever first acts after the steps that it runs. See journal/shadow
 
 from collections.abc import Iterator
 from dataclasses import replace
+from itertools import zip_longest
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -18,7 +19,7 @@ from samestep.postmortem.ledger_reader import LedgerReader
 from samestep.postmortem.rerun import rerun_to
 from samestep.protocol.leader import carried
 from samestep.state.checkpoint_file import carried_in
-from samestep.state.outside.comparing import unlike_names
+from samestep.state.outside.comparing import names_in, unlike_names
 from samestep.storage.checkpoint_reader import new_bytes
 from samestep.storage.run_files import RunFiles
 
@@ -80,6 +81,8 @@ def _restore(
         resumed = repeat(first, workers)
         if not first:  # What two whole runs do not agree on, such as a timing, shows nothing.
             varying = set(_unlike(unbroken, resumed))
+            for ours, theirs in zip_longest(unbroken, resumed):  # A repeat delivers no metrics.
+                varying |= names_in(ours) - names_in(theirs)
         elif workers == options.workers and _unlike(unbroken, resumed).keys() - varying:
             varying.update(_unlike(resumed, repeat(first, workers)))
             for name, rank in _unlike(unbroken, resumed).items():

@@ -36,6 +36,8 @@ def put_back(url: str) -> str:
 
 def scrubbed(text: str) -> str:
     """A library's message, with no login or query in the URLs that it quotes."""
+    for login in [each for logins in list(_logins.values()) for each in list(logins.values())]:
+        text = text.replace(f"{login}@", "")
     return re.sub(r"(https?://[^?\s]*)\?[^\s'\"]*", r"\1", re.sub(r"://[^/\s]*@", "://", text))
 
 

@@ -38,10 +38,12 @@ from samestep.state.tensors import as_array, tensor_copy, tensor_kind
 from samestep.state.torch.derived import Recomputed
 from samestep.state.torch.kept_settings import KeptSettings
 from samestep.system.own_code import is_own
+from samestep.system.seals import BLANK
 from samestep.worker.body.run import dtype_name
 from samestep.worker.compilers import forget_history
 from samestep.worker.function_digests import code_digest, reads_digest
 from samestep.worker.map_reduce import names_in
+from samestep.worker.sealed_keys import SealedKeys
 from samestep.worker.seeding import generators_kept, part_seed, seed_generators
 from samestep.worker.session import Session
 from samestep.worker.tripwire import Tripwire
@@ -55,6 +57,7 @@ _SLOW_ALONE_S = 10.0
 _NO_STEP = -1  # The step number in a part's seed, so that it differs from any slot's in training.
 # Among the stored sums if the function has changed what it can reach, so a replay must call it.
 _COLLECTS, _RECOMPUTED = "\0collects", "\0recomputed"
+_SEAL = "\0seal"
 
 
 class EvaluationPart:
@@ -126,9 +129,9 @@ class Evaluator:
         call = Call(self._step, key, self._in_pass, self._calls.total(), world_size, rank, rank)
         if name is not None:
             code, reads = code_digest(function), reads_digest(function, rank)
-            call = replace(call, rank=None, code=code, reads=reads, varying=tuple(varying))
+            call = replace(call, rank=None, code=code, reads=reads, varying=(*varying, _SEAL))
         began, settings = time.monotonic(), KeptSettings(self._state.values)
-        derived = Recomputed(self._state.values)
+        derived, keys = Recomputed(self._state.values), SealedKeys()
         with generators_kept(), closing(Reader(manifest, is_aside=True)) as reader:
 
             def leaf(slot: int) -> Sums:
@@ -137,24 +140,24 @@ class Evaluator:
                 seed_generators(seed)
                 try:
                     part = EvaluationPart(manifest, reader, slot, ids, seed)
-                    sums, flags = _leaf(function(part), call.varying), derived.take()
+                    sums, flags = _leaf(function(part), call.varying[:-1]), derived.take()
+                    sums[_SEAL] = _own_sum(keys.share(slot, sums))
                     return sums | {_RECOMPUTED: _own_sum(flags)} if flags else sums
                 finally:
                     settings.put_back()  # A rank may get no part, and a replay runs none.
 
             tripwire = Tripwire(function, self._state.values)
             answer = self._work(call, parts, leaf, lambda: self._refuse_change(before), tripwire)
-        if answer.error:
-            raise UsageError(f"the evaluation named {name!r}: {answer.error}")
+            if answer.error:
+                raise UsageError(f"the evaluation named {name!r}: {answer.error}")
+            given = sorted(answer.sums.keys() - {_COLLECTS, _RECOMPUTED, _SEAL})
+            seal = answer.sums.get(_SEAL)
+            keys.check(given, seal.array.tobytes() if seal else BLANK, lambda: leaf(0))
         if counts := answer.sums.get(_RECOMPUTED):
             derived.repeat(_final(counts, len(parts)).tolist())
         if call.rank == 0 and world_size > 1:
             self._advise(time.monotonic() - began, world_size)
-        return {
-            key: _final(value, len(parts))
-            for key, value in sorted(answer.sums.items())
-            if key not in (_COLLECTS, _RECOMPUTED)
-        }
+        return {key: _final(answer.sums[key], len(parts)) for key in given}
 
     def _key(self, arguments: object) -> int:
         """The key under which ranks share a call's work, and under which its sums are stored.

@@ -21,6 +21,10 @@ def unlike_names(one: bytes | None, other: bytes | None) -> set[str]:
     }
 
 
+def names_in(load: bytes | None) -> set[str]:
+    return {each.name for each in read_load(load or b"").changes}
+
+
 def _differ(one: Node, other: Node) -> bool:
     match one, other:
         case ["new", int(), *ours], ["new", int(), *theirs]:
