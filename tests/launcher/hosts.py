@@ -5,6 +5,7 @@ import signal
 from contextlib import suppress
 
 from samestep.client import Target
+from samestep.storage.rollback_guard import remove_note
 from samestep.storage.run_files import RunFiles
 
 
@@ -41,6 +42,10 @@ class Hosts:
 
     def kill(self):
         kill_all(self._shell, *self.commands)
+
+    def reboot(self):
+        for address in self.target.addresses:
+            remove_note(address)
 
 
 def kill_all(shell, *commands):

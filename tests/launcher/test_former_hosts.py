@@ -33,12 +33,12 @@ def test_a_former_coordinators_host_does_not_speak_for_the_job(shell):
     assert steps_in(shell.folder / "C") == until
 
 
-def is_refused(shell, job):
+def is_refused(shell, job, why="may lack commits"):
     """Whether the first host to exit found too few of the job's ledgers. It kills the others."""
     shell.until(lambda: any(each.process.poll() is not None for each in job.commands))
     first = next(each for each in job.commands if each.process.poll() is not None)
     job.kill()
-    return "may lack commits" in first.ends_with(2).err
+    return why in first.ends_with(2).err
 
 
 @pytest.mark.parametrize("hosts", ["CDE", "CDEAB"], ids=["left out", "only spares"])

@@ -1,24 +1,32 @@
 """A ledger is launched again and again, on any hosts and in any order, while its seats move.
 
 Hosts keep their disks, and one at a time may come back with an old or an empty one. The launchers
-choose their seats as the real ones do. There is no shared folder, so nothing may ever be lost.
+choose their seats as the real ones do. There is no shared folder.
 
-A few seeds in a thousand draw first hosts that have no sign of the last commits: three empty disks,
-or a majority of an earlier set's ledgers. Those fail, since no ledger there can tell. It has no
-agents, whose folders let a real launch refuse some of them.
+A launch may go on from an earlier history in just one case, which ends the seed: it lacks most of
+the last sound ledgers, and no disk or memory of any launched host has a sign of what it lacks.
+Those hosts are then as they were before the job went on, when they had to resume or begin it.
 """
 
+from msgspec.structs import replace
+
+from samestep.core.messages.seats import Evidence
 from samestep.core.messages.status import CoordinatorStatus, Presence
 from samestep.core.seats import Holding, Seats
 from samestep.protocol.choice_of_seats import Outset
 from samestep.protocol.consensus import Write
 from samestep.protocol.consensus.lineage import settled_digests
 from samestep.protocol.consensus.messages import Heritage
+from samestep.protocol.evidence import objection
 from samestep.protocol.succession import host_in, moved_to
 from samestep.storage.rollback_guard import company_of
 
 from .ledger import Coordinator, Host, Ledger
 from .world import Process, require
+
+
+class NoSignIsLeft(Exception):
+    pass
 
 
 class Machine(Host):
@@ -28,6 +36,20 @@ class Machine(Host):
         super().__init__(name)
         self.name, self.among, self.noted_company = name, None, None
         self.note, self.mark = None, ""  # As in `run.json` and `samestep.coordinators`.
+        self.once_settled = 0  # As in `samestep.once-had`.
+        self.remembered = 0  # What its guard had shown at any launch since it last served.
+
+    def notice_rollback(self):
+        database_id, _, position = self.rollback_guard or (None, 0, None)
+        if database_id == self.database_id and position.length > self.head.outline.length:
+            self.remembered = max(self.remembered, position.length - 1)
+        return self.remembered
+
+    @property
+    def evidence(self):
+        digests = settled_digests(self.payloads())
+        shown = Evidence(self.name, job_of(digests), 0, len(digests) - 1, digests[-1])
+        return replace(shown, settled=self.once_settled, digest=0) if self.once_settled else shown
 
     @property
     def holding(self):
@@ -42,15 +64,20 @@ class Machine(Host):
         blank.back_up()
         *ledger, rows, self.note, self.mark = random.choice(blank.backups + self.backups[-1:])
         (self.database_id, self.head), self.rows = ledger, dict(rows)
+        self.once_settled = self.remembered = 0
 
     def guard_vouches(self):
         companies = (company_of(self.among, each) for each in self.among.tenure(self.address))
         return super().guard_vouches() and self.noted_company in companies
 
 
+def job_of(digests):
+    return digests[1] if len(digests) > 1 else 0
+
+
 class Launched(Coordinator):
     def __init__(self, job, machine, given):
-        self._given, self._expected = given, None
+        self._given, self._expected, self.lack = given, None, ""
         machine.among = machine.holding.start_among(given)
         super().__init__(job, machine)
 
@@ -72,8 +99,13 @@ class Launched(Coordinator):
         super().lead(term)
         self._expected = self.node.learned
 
+    def weigh(self, shown):
+        node, digests = self.node, self.node.lineage.digests
+        history = {"job": job_of(digests), "steps": 0, "entries": node.learned}
+        self.lack = self.lack or objection(shown, **history, digest_of_first=digests.__getitem__)
+
     def work(self):
-        if self.node.leading and self._expected == self.node.learned:
+        if self.node.leading and not self.lack and self._expected == self.node.learned:
             self._expected += 1
             self.node.append([self.world.random.randbytes(8)])
 
@@ -86,12 +118,17 @@ class Launched(Coordinator):
 class Launcher(Process):
     """What `launcher.seating` does with the choice, with no sockets between it and the answers."""
 
+    HEEDS_SIGNS = True
+
     def __init__(self, job, machine, hosts):
         super().__init__(job.world, machine.name)
         self.job, self.machine, self.coordinator = job, machine, None
         listed = Seats.of(f"{host}:{port}" for port, host in enumerate(hosts[:3]))
         self.outset = Outset(listed, hosts, [Holding(machine.note), machine.holding])
         self.has_met_leader, self.summons = False, None
+        machine.once_settled = self.HEEDS_SIGNS * machine.notice_rollback()
+        self.was_in_time = not any(each.has_met_leader for each in job.launchers.values())
+        self.signs = max(machine.holding.settled, machine.remembered)  # For the referee.
         self.seats = self.first_choice()
         self._review()
 
@@ -116,6 +153,9 @@ class Launcher(Process):
 
     def _review(self):
         self.after(self.world.random.uniform(0.05, 0.15), self._review)
+        self._show_evidence()
+        if any(each.lack for each in self.job.running()):
+            return
         words = [x.word for x in self.job.running() if x.host.name in self.outset.hosts]
         called = [x for x in words if x.coordinator.address in self.seats.addresses]
         told = [x.seats for x in called if x.holding.seats == x.seats]
@@ -129,8 +169,18 @@ class Launcher(Process):
             is_seated = self.machine.name in map(host_in, self.seats.addresses)
             self.machine.note = self.seats if self.seats.number else None
             self.machine.mark = ",".join(self.seats.lists[0]) if is_seated else self.machine.mark
+            if is_seated:
+                self.machine.once_settled = self.machine.remembered = 0
         if self.coordinator:
             self.coordinator.work()
+
+    def _show_evidence(self):
+        """Every launched host has called the leader by the time that any meets it."""
+        launchers = self.job.launchers.values()
+        if self.HEEDS_SIGNS and not any(each.has_met_leader for each in launchers):
+            for leader in (each for each in self.job.running() if each.node.leading):
+                for each in (x for x in launchers if not x.coordinator):
+                    leader.weigh(each.machine.evidence)
 
     def _enter(self, seats):
         before, self.seats, machine = self.seats, seats, self.machine
@@ -142,7 +192,8 @@ class Launcher(Process):
             machine.address = address
             self.coordinator = Launched(self.job, machine, seats)
             if not self.has_met_leader:
-                self.coordinator.node.heritage = Heritage(machine.mark, (machine.name,), False)
+                found = Heritage(machine.mark, (machine.name,), False, "", machine.once_settled)
+                self.coordinator.node.heritage = found
 
 
 class Job(Ledger):
@@ -150,6 +201,7 @@ class Job(Ledger):
         super().__init__(world, 0, None)
         self.machines = {name: Machine(name) for name in names}
         self.launchers, self._launcher = {}, launcher
+        self.is_promised = True  # Whether the launch has most of the last sound ledgers.
 
     def running(self):
         return [each.coordinator for each in self.launchers.values() if each.coordinator]
@@ -196,21 +248,36 @@ class Job(Ledger):
             seats = write.seats or Seats.of(coordinator.first_list())
             coordinator.host.noted_company = company_of(seats, seats.number)
 
+    def check_report(self, coordinator, index, payload):
+        if self.reported[index : index + 1] not in ([], [payload]):
+            signs = (each.signs for each in self.launchers.values() if each.was_in_time)
+            if not self.is_promised and max(signs) <= index:
+                raise NoSignIsLeft
+        super().check_report(coordinator, index, payload)
+
     def check_disks(self):
         """Only what is reported is judged here."""
 
 
 def simulate(world, launcher=Launcher):
-    random, job = world.random, Job(world, launcher=launcher)
+    try:
+        launch_again_and_again(world, Job(world, launcher=launcher))
+    except NoSignIsLeft:
+        world.note("no sign is left")
+
+
+def launch_again_and_again(world, job):
+    random = world.random
     names = list(job.machines)
     hosts, last, damaged = names, None, None
     for _ in range(6):
-        for name in random.sample(hosts, len(hosts)):
-            job.launch(name, hosts)
-            world.run(random.choice([0, 0, 0.2, 1.5]))
         holders = set(map(host_in, last.addresses)) if last else set(hosts)
         is_promised = len((holders - {damaged}) & set(hosts[:3])) >= 2
         is_promised |= bool(last and last.number and holders <= set(hosts))
+        job.is_promised = is_promised
+        for name in random.sample(hosts, len(hosts)):
+            job.launch(name, hosts)
+            world.run(random.choice([0, 0, 0.2, 1.5]))
         seats = job.goes_on(8 if is_promised else 2)
         require(seats or not is_promised, f"no progress on {hosts} after {last}")
         world.note("resumed" if seats else "refused", hosts)

@@ -11,7 +11,7 @@ from samestep.protocol.choice_of_seats import Outset
 from samestep.protocol.consensus.lineage import Lineage
 from samestep.protocol.succession import host_in
 
-from .launches import Job, Launcher
+from .launches import Job, Launcher, simulate
 from .runner import run_seed
 from .world import Violation, World, require
 
@@ -20,6 +20,22 @@ from .world import Violation, World, require
 def test_a_job_has_one_history_wherever_it_is_launched():
     events = sum((run_seed("launches", seed) for seed in range(20)), Counter())
     assert events.keys() >= {"seat moved", "resumed", "refused", "disk rollback"}
+
+
+class Heedless(Launcher):
+    HEEDS_SIGNS = False
+
+
+@pytest.mark.parametrize("seed", [324, 1523, 1218, 1449])
+def test_a_launch_is_refused_if_a_later_host_or_a_machines_memory_knows_of_more(seed):
+    with pytest.raises(Violation, match="learned another entry"):
+        simulate(World(seed), Heedless)
+    assert "no sign is left" not in run_seed("launches", seed)
+
+
+@pytest.mark.parametrize("seed", [1093, 1453])
+def test_three_empty_hosts_alone_begin_a_new_job(seed):
+    assert "no sign is left" in run_seed("launches", seed)
 
 
 def test_an_old_ledger_that_has_left_the_last_set_does_not_take_the_others_along():

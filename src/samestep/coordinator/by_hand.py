@@ -11,7 +11,7 @@ from samestep.core.os_text import storable
 from samestep.protocol.consensus.messages import Heritage
 from samestep.storage import adoption
 from samestep.storage.archive import Archive
-from samestep.storage.company import mark_company, read_company
+from samestep.storage.company import mark_company, notice_rollback, once_settled, read_company
 from samestep.storage.run_files import RunFiles
 from samestep.system.event_loop import on_a_thread
 from samestep.system.paths import Location
@@ -25,7 +25,9 @@ def heritage_of(ledger: Path) -> Heritage:
         company = read_company(ledger)
         if adoption.may_be_adopted(ledger):
             is_adopted = adoption.is_adopted(ledger, RunFiles(ledger).history())
-    return Heritage(company, (), is_adopted, storable(adoption.command(ledger)))
+    notice_rollback(ledger)
+    remedy = storable(adoption.command(ledger))
+    return Heritage(company, (), is_adopted, remedy, once_settled(ledger))
 
 
 async def keep_heritage(replica: Replica, ledger: Path, shared: Location | None) -> None:

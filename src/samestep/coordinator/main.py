@@ -49,7 +49,7 @@ from samestep.core.messages.agents import (
     Vote,
 )
 from samestep.core.messages.evaluation import Ask
-from samestep.core.messages.seats import Offer, ReplaceRequest
+from samestep.core.messages.seats import Evidence, Offer, ReplaceRequest
 from samestep.core.messages.status import (
     AT_THE_END,
     SPENT,
@@ -63,9 +63,10 @@ from samestep.core.messages.status import (
 )
 from samestep.core.os_text import storable
 from samestep.core.seats import Seats
+from samestep.protocol import evidence
 from samestep.protocol.consensus import Message
 from samestep.protocol.consensus.log import fill_block
-from samestep.protocol.consensus.messages import Heritage
+from samestep.protocol.consensus.messages import Heritage, Prepare
 from samestep.protocol.history import History
 from samestep.protocol.leader.abdication import Abdication
 from samestep.protocol.leader.evaluations import EvaluationScheduler
@@ -89,7 +90,8 @@ _REFUSAL_S = 5.0  # How long it tells every launcher that asks why it refuses, b
 _PAGE_ENTRIES = 512  # Few enough that commits and heartbeats pass between two pages.
 _READ_ENTRIES = 32
 _Request = RunRequest | StopRequest | FarStop | ResizeRequest | Drain | ReplaceRequest
-_Inbound = Message | ToLeader | StatusRequest | PageRequest | Knock | Offer | Launch | _Request
+_FromLauncher = Knock | Offer | Evidence
+_Inbound = Message | ToLeader | StatusRequest | PageRequest | _FromLauncher | Launch | _Request
 
 
 def serve(
@@ -118,6 +120,7 @@ def serve(
             former=former,
             launched=launched,
         )
+        is_by_hand = not launched and len(coordinators) > 1
         coordinator = Coordinator(
             loop,
             listen,
@@ -127,11 +130,11 @@ def serve(
             shared,
             launched=launched,
             launch=launch,
-            heritage=heritage if launched else heritage_of(folder),
+            heritage=heritage_of(folder) if is_by_hand else heritage,
             seats=seats,
         )
         keeping = None
-        if not launched and len(coordinators) > 1:
+        if is_by_hand:
             keeping = loop.create_task(keep_heritage(coordinator.replica, folder, checkpoint_dir))
         leave_at = float("inf")
 
@@ -217,6 +220,9 @@ class Coordinator:
         self._copy: SharedHistory | None = None  # While it leads a job that has a shared folder.
         self._tasks: set[asyncio.Task[None]] = set()  # They are cancelled when the lead is lost.
         self._refusal = ""
+        self._evidence: dict[Link, Evidence] = {}  # Of the launchers that have yet to be accepted.
+        self._passed_on: dict[str, Evidence] = {}  # By those that were asked to elect this one.
+        self._lack = ""  # Why this launch may not begin, by rule 14.
         self._is_outbidding = False
         if self.replica.seats.number:
             self.seated(self.replica.seats)
@@ -259,6 +265,7 @@ class Coordinator:
             self._leader.tick()
         if (lead := self.replica.lead) and lead.is_heard:
             self._last_leader = lead.address
+            self._passed_on.clear()
         is_in_step = bool(self._leader and not self._leader.is_between_views)
         self._seating.tick(self._machine_timeout_s, is_in_step=is_in_step)
         self.replica.announce(
@@ -345,7 +352,7 @@ class Coordinator:
 
     def follow(self) -> None:
         self._leader = self._copy = None
-        self._is_outbidding = False
+        self._is_outbidding, self._lack = False, ""
         self._resizers.clear()
         self._evaluations.start_over()
         for task in self._tasks:
@@ -372,8 +379,29 @@ class Coordinator:
         is_heir = self._last_leader not in self.replica.seats.addresses
         self._leader = Leader(self, self._history, term, needs_token=needs_token, is_heir=is_heir)
         self._last_leader = self._address
+        for shown in *self._evidence.values(), *self._passed_on.values():
+            self._weigh(shown)
+        self._passed_on.clear()
         for agent in self.agents:
             self.send(agent, HeartbeatReply(self._leader.term.directive))
+
+    def _objection(self, shown: Evidence | None) -> str:
+        """A shared history overrules the hosts' disks, and an adoption their checkpoints."""
+        history = self._history
+        if not (shown and self._leader) or (history.job and history.shared_folders):
+            return ""
+        return evidence.objection(
+            replace(shown, steps=0) if self.replica.had_minority else shown,
+            job=history.job,
+            steps=history.cursor,
+            entries=self._learned,
+            digest_of_first=self.replica.digest_of_first,
+        )
+
+    def _weigh(self, shown: Evidence) -> None:
+        """Only that host is refused if it comes to a running job, or a ledger was adopted."""
+        if not (self._lack or self._job_is_running() or self.replica.had_minority):
+            self._lack = self._objection(shown)
 
     # The ledger's copy in the shared folder.
 
@@ -499,6 +527,8 @@ class Coordinator:
             case _ if link in self._launches.strangers:
                 if isinstance(message, StatusRequest):
                     self._put_off(link, message)
+            case Heartbeat() | RunRequest() if self._lack:
+                pass  # No ledger may change.
             case Vote() | ResultList():
                 if leader is not None:
                     leader.vote(message)
@@ -528,8 +558,8 @@ class Coordinator:
             case StatusRequest():
                 leads = bool(leader or self._copy)
                 seats, absent = self.replica.seats, self._seating.absent if leads else ()
-                own, holding = self._own_status(), self.replica.holding
-                hosts = self._seating.count_hosts(message.new_host)
+                own, holding = self._own_status(link), self.replica.holding
+                hosts = len(self._seating.callers)
                 link.send(Presence(message.serial, own, seats, leads, absent, None, holding, hosts))
                 if message.with_report:
                     self.replica.confirm(partial(self._watchers.add, link, message))
@@ -537,7 +567,14 @@ class Coordinator:
                 link.send(Page(start, fill_block(self._payloads_from(start)), self._learned))
             case Launch():
                 self._launches.hear_coordinator(link, message)
+            case Evidence() if link in self._callers:
+                self._passed_on[message.host] = message
+            case Evidence():
+                self._evidence[link] = message
+                self._seating.callers.add(message.host)
+                self._weigh(message)
             case Offer():
+                self._evidence.pop(link, None)
                 self._seating.hear(link, message)
             case _ if isinstance(message, _Request) and self._is_other_job(message.job):
                 pass
@@ -565,6 +602,8 @@ class Coordinator:
                     leader.request_resize(message.machines)
             case _ if link in self._callers or not self._is_spent:
                 self._callers[link] = message.sender
+                for shown in self._evidence.values() if isinstance(message, Prepare) else ():
+                    self.replica.send(message.sender, shown)  # It may have only just started.
                 self.replica.receive(message)
 
     def _hear(self, leader: Leader, heartbeat: Heartbeat) -> None:
@@ -608,14 +647,15 @@ class Coordinator:
     def _is_other_job(self, job: str) -> bool:
         return job not in ("", f"{self._history.job:016x}")
 
-    def _own_status(self) -> CoordinatorStatus:
+    def _own_status(self, asker: Link) -> CoordinatorStatus:
+        refusal = self._refusal or self._lack or self._objection(self._evidence.get(asker))
         trouble = self._copy.trouble if self._copy else ""
         return CoordinatorStatus(
             self._address,
             os.getpid(),
             str(self._folder),
-            waiting_for=self._refusal or self.replica.waiting_for or trouble,
-            refuses=bool(self._refusal) or self.replica.refuses,
+            waiting_for=refusal or self.replica.waiting_for or trouble,
+            refuses=bool(refusal) or self.replica.refuses,
         )
 
     def _payloads_from(self, start: int) -> Iterator[bytes]:
@@ -625,6 +665,7 @@ class Coordinator:
 
     def _closed(self, link: Link, _reason: str) -> None:
         self._watchers.listeners.discard(link)
+        self._evidence.pop(link, None)
         self._seating.closed(link)
         self._launches.closed(link)
         caller = self._callers.pop(link, None)

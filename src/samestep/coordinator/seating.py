@@ -19,7 +19,7 @@ class Seating:
         self._address, self._replica, self._now, self._launched = address, replica, now, launched
         self._succession = Succession()
         self._links: dict[str, Link] = {}  # By host.
-        self._callers: set[str] = set()  # Every host that a launcher has called from.
+        self.callers: set[str] = set()  # Every host that a launcher has called from.
         self._review_at = 0.0
         self._heir: tuple[str, float] | None = None  # Who is to have its own seat, and since when.
 
@@ -35,14 +35,9 @@ class Seating:
             )
         )
 
-    def count_hosts(self, caller: str) -> int:
-        """How many have been launched, with this one. It is empty if the caller names none."""
-        self._callers.add(caller)
-        return len(self._callers) - ("" in self._callers)
-
     def hear(self, link: Link, offer: Offer) -> None:
         self._links[offer.host] = link
-        self._callers.add(offer.host)
+        self.callers.add(offer.host)
         self._succession.hear(offer, self._now())
 
     def closed(self, link: Link) -> None:

@@ -28,6 +28,7 @@ from samestep.core.messages.status import SPENT, Status
 from samestep.core.seats import Seats
 from samestep.launcher import other_job
 from samestep.launcher.commands import Commands
+from samestep.launcher.evidence import evidence_of
 from samestep.launcher.handover import (
     hand_over,
     heritages,
@@ -50,6 +51,7 @@ from samestep.launcher.supervisor import RunResult, Service, Supervisor
 from samestep.protocol.choice_of_seats import Outset
 from samestep.protocol.succession import host_in
 from samestep.storage.archive import Archive
+from samestep.storage.company import notice_rollback
 from samestep.storage.run_files import Note
 from samestep.storage.tenancy import require_own_shared
 from samestep.system.event_loop import on_a_thread
@@ -145,6 +147,8 @@ def _serve(supervisor: "OneMachine", home: RunFolder, names: list[str]) -> RunRe
             make_lock(home.path)
         if commands.coordinators:
             require_ledgers_folder(home, shared)
+        for ledger in home.folders_of("coordinator"):
+            notice_rollback(ledger)
         note_new_name(home, names, place)
         retire_outdated_ledgers(home, shared, has_new_company=not is_same)
         leave_former_coordinators(home, names[place], commands.addresses, shared)
@@ -154,6 +158,7 @@ def _serve(supervisor: "OneMachine", home: RunFolder, names: list[str]) -> RunRe
             supervisor.commands = replace(commands, heritages=found)
             home.attend()
             home.publish(note)
+        supervisor.seating.evidence = evidence_of(home, commands)
         end = supervisor.supervise()
         if supervisor.seating.attends and end.status is not None:
             home.note_end(end.entries)
@@ -203,6 +208,11 @@ class OneMachine(Supervisor):
             self.client.follow(first.next_run)
             await asyncio.sleep(self.client.repeat_s)
             first = await super().first_status()
+        if not first.over and (evidence := self.seating.evidence):
+            self.client.send(evidence)  # So the next answer is one to it.
+            if (first := await self._status()).over:
+                self._finish_by(first)
+                await self._unless_ended()
         first = await self._await_other_hosts(first)
         self._entries_at_first, self.client.new_host = self.client.report.entries, ""
         await self.require_own_job()
@@ -266,6 +276,11 @@ class OneMachine(Supervisor):
 
     async def know_leader(self) -> None:
         await self.seating.know_leader(self.client)
+        word = self.client.words.get(self.client.report.leader)
+        if word and word.leads and word.coordinator.refuses and not self.client.stranger:
+            if not self._has_started:
+                await self.look_around()
+            self._refuse(word.coordinator.waiting_for)
         await self._unless_ended()
 
     async def look_around(self) -> None:
@@ -287,7 +302,7 @@ class OneMachine(Supervisor):
         home = RunFolder(commands.folder)
         note_company(home, commands.coordinators, commands.addresses)
         if first is not None and not self.seating.attends:
-            hand_over(home, commands.addresses, first, commands.options.checkpoint_dir)
+            hand_over(home, commands.addresses, first)
         super().meet_leader(first)
         if not commands.options.pool:
             self.seating.note()

@@ -17,7 +17,7 @@ from samestep.protocol.consensus.heritage import LEFT_OUT
 from samestep.protocol.consensus.messages import Heritage
 from samestep.storage import adoption
 from samestep.storage.archive import Archive
-from samestep.storage.company import mark_company, read_company, remove_company
+from samestep.storage.company import mark_company, once_settled, read_company, remove_company
 from samestep.storage.ledger import read_log
 from samestep.storage.rollback_guard import remove_note
 from samestep.storage.run_files import RunFiles
@@ -69,7 +69,9 @@ def heritages(
             company, position, _ = logs[folder]
             ids = tuple(x for its, at, x in logs.values() if its == company and at <= position)
             is_most = 2 * len(ids) > len(now) and company != LEFT_OUT
-            found[place] = Heritage(company, ids, is_exempt or is_most, remedy)
+            found[place] = Heritage(
+                company, ids, is_exempt or is_most, remedy, once_settled(folder)
+            )
     return found
 
 
@@ -128,8 +130,8 @@ def require_adopted_steps(home: RunFolder, leaders: Status, own: Sequence[str]) 
         )
 
 
-def hand_over(home: RunFolder, now: list[str], leaders: Status, shared: Location | None) -> None:
-    """Call on a host without a coordinator, before its agent starts. Raises `UsageError`."""
+def hand_over(home: RunFolder, now: list[str], leaders: Status) -> None:
+    """Call on a host without a coordinator, once the leader has accepted its evidence."""
     note, hosts = home.note(), _hosts(now)
     former = note.elected or note.coordinators
     if former == now or any(host_of(each, []) in hosts for each in home.ledgers()):
@@ -137,17 +139,8 @@ def hand_over(home: RunFolder, now: list[str], leaders: Status, shared: Location
     history = None
     with suppress(DataError, UsageError):  # Then it is of no use to the job or to a reader.
         history = history_of(home)
-    if history is None or leaders.job != f"{history.job:016x}":
-        return
-    is_ahead = history.cursor > leaders.committed_steps and not note.successors
-    if is_ahead and _lost_majority(former, now) and not _has_history(shared):
-        raise UsageError(
-            f"this host's ledger has {history.cursor} steps and the coordinators have "
-            f"{leaders.committed_steps}, so they lack commits. Put this host among the first of "
-            "--hosts again, and give the present first hosts an empty --dir. To go on without "
-            f"those commits, delete the ledgers in {home.path}"
-        )
-    home.leave_behind(now)
+    if history and leaders.job == f"{history.job:016x}":
+        home.leave_behind(now)
 
 
 def _has_halted(ledger: Path) -> bool:
@@ -158,10 +151,6 @@ def _has_halted(ledger: Path) -> bool:
 
 def _hosts(addresses: Sequence[str]) -> list[str]:
     return [split_address(address)[0] for address in addresses]
-
-
-def _lost_majority(former: Sequence[str], now: Sequence[str]) -> bool:
-    return 2 * sum(each not in _hosts(now) for each in _hosts(former)) > len(former)
 
 
 def _is_shared(shared: Location | None) -> bool:

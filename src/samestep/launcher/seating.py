@@ -17,7 +17,7 @@ from typing import TYPE_CHECKING
 from samestep.client import Client
 from samestep.core.entries import digest_of
 from samestep.core.errors import DataError, UsageError
-from samestep.core.messages.seats import Offer, Summons
+from samestep.core.messages.seats import Evidence, Offer, Summons
 from samestep.core.messages.status import Presence
 from samestep.core.seats import Holding, Seats
 from samestep.launcher.handover import note_company
@@ -75,6 +75,8 @@ class Seating:
         self._every_s = max(1.0, max(commands.crew, commands.machines) / _OFFERS_A_SECOND)
         self.attends = bool(commands.coordinators)  # Whether commands can reach the job by --dir.
         self._offered: tuple[Offer | None, float] = None, -inf
+        self.evidence: Evidence | None = None
+        self._shown_at = -inf
 
     async def serve(self, client: Client) -> None:
         """Runs until it is cancelled."""
@@ -114,6 +116,10 @@ class Seating:
         }
         self._supervisor.keep_coordinators(places)
         self._offer(client, now)
+        is_due = now > self._shown_at + client.repeat_s / 2
+        if self.evidence and is_due and not self._supervisor.commands.run:
+            self._shown_at = now
+            client.send(self.evidence)
 
     def _offer_now(self) -> Offer:
         """A seat stays until the leader knows of the notice, since the job may stop for it."""

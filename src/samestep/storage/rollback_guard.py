@@ -60,6 +60,17 @@ def remove_note(address: str) -> None:
         note_path(address).unlink(missing_ok=True)
 
 
+def noted_length(folder: Path, database_id: bytes) -> int:
+    """How many entries this ledger last had in this folder, as far as the machine remembers."""
+    length = 0
+    for path in _folder().iterdir() if _make_folder() else ():
+        with suppress(OSError, struct.error):
+            _, noted_id, _, _, noted = _NOTE.unpack_from(content := path.read_bytes())
+            if (noted_id, content[_NOTE.size :]) == (database_id, os.fsencode(folder.resolve())):
+                length = max(length, noted)
+    return length
+
+
 class RollbackGuard:
     def __init__(
         self,

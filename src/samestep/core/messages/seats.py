@@ -29,3 +29,13 @@ class Summons(Record, frozen=True, tag=True):
     """From the leader, again and again: the launcher is to run a spare coordinator there."""
 
     address: str
+
+
+class Evidence(Record, frozen=True, tag=True):
+    """From a launcher, until it has met a leader: how far its disk shows a job to have come."""
+
+    host: str
+    job: int = 0
+    steps: int = 0  # That were committed before its agent's last checkpoint.
+    settled: int = 0  # The entries of a ledger that has no seat,
+    digest: int = 0  # and their digest, unless the job has knowingly left that ledger behind.

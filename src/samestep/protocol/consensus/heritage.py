@@ -15,6 +15,8 @@ LEFT_OUT = "none"  # The company of a ledger that its host has run coordinators 
 def is_minority(everyone: Collection[PeerStatus]) -> bool:
     """Whether the log that all these coordinators would adopt may lack commits."""
     best = _best(everyone)
+    if _put_back(everyone):
+        return True
     if best[0].position.length <= 1 or not all(each.heritage for each in best):
         return False
     return all(2 * len(_fellows(each, everyone)) <= len(everyone) for each in best)
@@ -27,11 +29,19 @@ def shortfall(everyone: Collection[PeerStatus]) -> str | None:
         return None
     first = min(best, key=lambda each: each.sender)
     assert first.heritage
+    old = "".join(f", and that of {each} is an older copy" for each in _put_back(everyone))
     return (
         f"the ledger of {first.sender} may lack commits, since the first hosts have only a "
-        f"minority of the job's last {len(everyone)} ledgers. Put the hosts with the others among "
-        f"the first of --hosts. To go on from this ledger, give {first.heritage.remedy} on its host"
+        f"minority of the job's last {len(everyone)} ledgers{old}. Put the hosts with the others "
+        f"among the first of --hosts. To go on from this ledger, give {first.heritage.remedy} on "
+        "its host"
     )
+
+
+def _put_back(everyone: Collection[PeerStatus]) -> list[str]:
+    """Those that once had commits which none of these has now."""
+    longest = max(each.position.length for each in everyone)
+    return sorted(x.sender for x in everyone if x.heritage and x.heritage.once_settled > longest)
 
 
 def _best(everyone: Collection[PeerStatus]) -> list[PeerStatus]:

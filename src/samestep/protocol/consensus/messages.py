@@ -103,6 +103,7 @@ class Heritage(Struct, frozen=True, array_like=True):
     ledgers: tuple[str, ...]  # The ids of those of their ledgers that have no more than it.
     suffices: bool  # Whether the job may go on from its ledger without a majority.
     remedy: str = ""  # The command that would let it.
+    once_settled: int = 0  # What its ledger had, if that is known to have been put back.
 
 
 class _Message(Struct, array_like=True, tag=lambda name: f"ledger.{name.lower()}"):
