@@ -7,10 +7,10 @@ from samestep.protocol.consensus.lineage import settled_digests
 
 
 class Keeper:
-    def __init__(self, folder, payloads):
+    def __init__(self, folder, payloads, **options):
         self._payloads, self._digests = payloads, settled_digests([*payloads, b""])
         self.learned = len(payloads)
-        self._archivist = Archivist(folder, self, job=lambda: 1)
+        self._archivist = Archivist(folder, self, job=lambda: 1, **options)
 
     def digest_of_first(self, count):
         return self._digests[count]

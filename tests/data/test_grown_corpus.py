@@ -97,3 +97,12 @@ def test_a_mixture_of_a_corpus_and_its_successor(shell):
     said = shell.run("index", "--mix", "old.json=1", "--mix", "new.json=1").out
     assert "the source new repeats records of the earlier source old" in said
     assert "repeats" not in shell.run("index", "--mix", "old.json=1", "--mix", "added.json=1").out
+
+
+def test_a_job_names_a_file_that_one_mixture_has_twice(shell):
+    for part, name in enumerate(["old.json", "new.json"]):
+        write(shell.folder / "corpus", f"part-{part}", range(40 * part, 40 * part + 40))
+        shell.run("index", "corpus", "-o", name)
+    shell.run("index", "--mix", "old.json=1", "--mix", "new.json=1", "-o", "both.json")
+    (remark,) = overlaps(samestep.Manifest.load(shell.folder / "both.json"))
+    assert "the source new repeats records of the earlier source old" in remark

@@ -1,11 +1,12 @@
 """A job whose seats have moved is launched again, on other hosts and disks, and stays one job."""
 
 import shutil
+from contextlib import suppress
 
 import pytest
 
 from samestep.client import Target
-from samestep.core.errors import Exit
+from samestep.core.errors import Exit, Unavailable, UsageError
 from samestep.storage.rollback_guard import remove_note
 
 from .cluster import PATIENCE_S, SECRET
@@ -153,6 +154,42 @@ def test_a_spare_that_has_just_missed_a_stop_exits_with_its_code(make, tmp_path)
     job.launch(1, 2, 3)
     assert {job.code(host) for host in (1, 2, 3)} == {Exit.STOPPED}
     assert job.launch(4, machine_timeout=0.5).code(4) == Exit.STOPPED
+
+
+def test_a_host_with_a_seat_that_has_just_missed_a_stop_exits_with_its_code(make, tmp_path):
+    job = make(Punctual, hosts=3, spares=1, checkpoint_dir=tmp_path / "shared")
+    job.hosts[2] = 4
+    job.launch(machine_timeout=60).ask_through(job.hosts)
+    job.status(lambda now: job.all_vote(now) and len(now.agents) == 3 and now.committed_steps)
+    for hosts in (1, 2, 4), (1, 2):
+        goes_on(job if 4 in hosts else job.launch(*hosts))
+        job.stop()
+        assert {job.code(host) for host in hosts} == {Exit.STOPPED}
+    assert job.launch(4, machine_timeout=0.5).code(4) == Exit.STOPPED
+
+
+class Unmoving(Launched):
+    hook = """
+import sys
+if "launch" in sys.orig_argv or "coordinator" in sys.orig_argv:
+    from samestep.protocol.consensus import Node
+    Node.replace = lambda *_: "not now"
+"""
+
+
+def test_a_host_that_was_summoned_in_vain_speaks_for_the_running_job(make, monkeypatch):
+    job = make(Unmoving, hosts=4, spares=1, machine_timeout=60).launch()
+    job.status(lambda now: len(now.agents) == 4 and now.committed_steps)
+
+    def is_summoned():
+        with suppress(Unavailable, UsageError):  # Its offer may have yet to come.
+            job._target.replace_coordinator(f"{job.host(3)}:29612", f"{job.host(4)}:29612", 1)
+        return (job.folder / "agent-4/coordinator-2/ledger.sqlite").exists()
+
+    job.until(is_summoned)
+    monkeypatch.setenv("SAMESTEP_SECRET", SECRET)
+    assert Target.of_run(job.folder / "agent-4").stop(PATIENCE_S).state == "stopped"
+    assert {job.code(host) for host in job.hosts} == {Exit.STOPPED}
 
 
 def start_among(job, *names):

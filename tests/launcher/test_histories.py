@@ -14,6 +14,7 @@ from samestep.core.errors import DataError, UsageError
 from samestep.launcher.outdated import retire_outdated_ledgers
 from samestep.launcher.renumber import note_new_name, renumber
 from samestep.protocol.consensus import Block, Outline, Write
+from samestep.storage.last_commit import LastCommit
 from samestep.storage.ledger import Ledger
 from samestep.storage.run_files import RunFiles
 from tests.launcher.hosts import Hosts, entries_in, kill_all, steps_in
@@ -243,3 +244,29 @@ def test_a_waiting_agent_follows_coordinators_that_took_up_the_history(shell):
     agent("b").ends_with(0)
     waiting.ends_with(0)
     kill_all(shell, new)
+
+
+def test_a_ledger_whose_last_commit_alone_has_diverged_is_not_changed(shell):
+    program = shell.script, "--gate", "open"
+    job = Hosts(shell, "ABC", *program)
+    job.reach(10)
+    own = shell.folder / "A/coordinator-0"
+
+    def is_settled():
+        found = entries_in(own)
+        is_last = isinstance(entries.decode(found[-1]), entries.Commit) and steps_in(own) == 10
+        return is_last and len(LastCommit(own).settled(found)) > len(found)
+
+    shell.until(is_settled)
+    job.kill()
+    before = entries_in(own)
+    for name in "B/coordinator-1", "C/coordinator-2":  # As if adopted just before that commit.
+        shutil.rmtree(shell.folder / name)
+        with closing(Ledger(shell.folder / name, coordinators=3)) as ledger:
+            other = [*before[:-1], *[entries.encode(entries.TakeUp())] * 2]
+            ledger.write([Write(99, Outline(((99, 0),), len(other)), True, Block(99, 0, other))])
+    job = Hosts(shell, "ABC", "--until", 10, shell.script)
+    shell.until(lambda: any(each.process.poll() is not None for each in job.commands))
+    job.kill()
+    assert entries_in(own) == before
+    assert any("have diverged" in each.err for each in job.commands)

@@ -13,7 +13,7 @@ from samestep.storage.archive import Archive
 from samestep.storage.ledger import most_advanced_log
 from samestep.storage.run_files import RunFiles
 from samestep.system.lock import is_locked
-from tests.launcher.hosts import network_of_this_process
+from tests.launcher.hosts import Hosts, kill_all, network_of_this_process
 from tests.launcher.test_hosts_with_faults import with_hook
 
 pytestmark = pytest.mark.slow
@@ -295,3 +295,33 @@ def test_a_pools_machine_does_not_report_the_job_that_its_folder_has_finished(sh
     sweep.launch("B", 0)[0].ends_with(0)
     assert "is another job" in sweep.launch("B", 1, argument="C")[0].ends_with(2).err
     sweep.launch("B", 1)[0].ends_with(0)
+
+
+SCALED = """
+import samestep, settings
+state, data = {"sum": 0}, samestep.Manifest.from_counts([24])
+with samestep.join(data, seed=1, global_batch=12, state=state) as job:
+    for step, total in job.map_reduce(lambda part: {"x": settings.SCALE * len(part.ids)}):
+        state["sum"] += int(total["x"])
+"""
+
+
+@pytest.mark.parametrize(
+    ("second", "options", "code"),
+    [({"SCALE": "3"}, (), 2), ({}, (), 2), ({"SCALE": "2"}, (), 0), ({}, ("--job-name", "a"), 0)],
+)
+def test_hosts_with_other_folders_and_settings_are_two_jobs(shell, second, options, code):
+    (shell.folder / "job.py").write_text(SCALED)
+    (shell.folder / "settings.py").write_text(
+        "import os\nSCALE, NODE = int(os.getenv('SCALE', 1)), os.environ['SLURM_NODEID']"
+    )
+    usual, commands = shell.environment, []
+    for other, own in ("B", {"SCALE": "2"}), ("A", second):
+        shell.environment = usual | own | {"SLURM_NODEID": other, "UNREAD": other}
+        commands += Hosts(shell, "AB", *options, "job.py", without=other).commands
+    said = commands[1].ends_with(code).err
+    if code:
+        kill_all(shell, *commands)
+        assert "another SCALE" in said and "--job-name" in said
+    else:
+        commands[0].ends_with(0)

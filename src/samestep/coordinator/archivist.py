@@ -43,11 +43,14 @@ class Archivist:
         job: Callable[[], int],
         check: Callable[[Location], None] = lambda _: None,
         own_set: int | None = None,
+        tenure: Callable[[], int] = int,
     ) -> None:
         """`job` gives the id of the ledger's job, which is 0 until it has a view.
 
         `check` may block, and raises `DataError` if the folder is not the one to save in.
+        `tenure` is that of `Tenancy`.
         """
+        self._tenure, self._agreed_in = tenure, 0  # The tenure in which the copy last agreed.
         self._check = check
         self.checkpoint_dir, self._ledger, self._job = checkpoint_dir, ledger, job
         self._archive = Archive(checkpoint_dir, own_set, stays=True)
@@ -69,10 +72,11 @@ class Archivist:
 
     async def missing(self) -> list[bytes]:
         """The entries that only the copy has."""
+        tenure = self._tenure()
         copy, learned = await on_a_thread(self._archive.read), self._ledger.learned
         if copy[:learned] != await self._own(0, min(learned, len(copy))):
             raise self._diverged()
-        self._is_sound = True
+        self._is_sound, self._agreed_in = True, tenure
         return copy[learned:]
 
     async def save(self, count: int, *, audited: bool) -> None:
@@ -137,11 +141,30 @@ class Archivist:
         return ""
 
     async def _segments(self) -> list[Segment]:
-        segments, ledger = await on_a_thread(self._archive.segments), self._ledger
+        """A file of another history is a former holder's late write, if nobody else has had the
+        lease since the copy last agreed. It is removed, and the next save fills the gap.
+        """
+        tenure, ledger = self._tenure(), self._ledger
+        segments = await on_a_thread(self._archive.segments)
+        if self._agreed_in and self._agreed_in == self._tenure():
+            late = [each for each in segments if await self._differs(each)]
+            if late and self._agreed_in == self._tenure():
+                log.warning("removing an earlier run's late write from %s", self._archive.path)
+                await on_a_thread(partial(self._archive.remove, late))
+                segments = [each for each in segments if each not in late]
         for _, stop, digest in segments:
             if stop <= ledger.learned and digest != ledger.digest_of_first(stop):
                 raise self._diverged()
+        if _length(segments) <= ledger.learned:
+            self._agreed_in = tenure
         return segments
+
+    async def _differs(self, segment: Segment) -> bool:
+        """One that only goes on from the ledger may be a later leader's."""
+        if segment.stop <= (learned := self._ledger.learned):
+            return segment.digest != self._ledger.digest_of_first(segment.stop)
+        own = await self._own(segment.start, learned) if segment.start < learned else []
+        return own != (await on_a_thread(partial(self._archive.load, segment)))[: len(own)]
 
     async def _own(self, start: int, stop: int) -> list[bytes]:
         payloads: list[bytes] = []

@@ -318,6 +318,8 @@ class Coordinator:
         self._history.apply(index, entry)
         self._learned = index + 1
         self.replica.seal(is_sealed=self._is_spent)
+        if isinstance(entry, Commit) and len(self.replica.seats.addresses) > 1:
+            self.replica.settle()
         if isinstance(entry, Halt):
             self._halted_at = self.now()
             self._resizers.clear()
@@ -479,7 +481,7 @@ class Coordinator:
     def append(self, entry: Entry) -> None:
         if isinstance(entry, View):
             shared, launch = storable(self._shared_name), self._launches.of_job()
-            entry = replace(entry, shared=shared, launch=launch)
+            entry = replace(entry, shared=shared, launch=launch and launch.as_recorded())
         if isinstance(entry, Halt) and entry.code is Exit.USAGE and not self._learned:
             self.replica.confirm(partial(self._refuse_unrecorded, entry))
         elif isinstance(entry, Halt) and entry.code in GOOD and self._copy:

@@ -19,6 +19,7 @@ from samestep.core.launches import Launch
 from samestep.core.seats import Holding, Seats
 from samestep.protocol.consensus import TICK_S, Lead, Listener, Message, Node, Write
 from samestep.protocol.consensus.messages import Heritage
+from samestep.storage.last_commit import LastCommit
 from samestep.storage.ledger import CorruptLedger, Ledger
 from samestep.storage.rollback_guard import RollbackGuard
 from samestep.system.polling import BusyPoll
@@ -139,6 +140,11 @@ class Replica:
     def digest_of_first(self, count: int) -> int:
         """Of entries that have been learned."""
         return self._node.lineage.digests[count]
+
+    def settle(self) -> None:
+        """The entry that was last learned is to count as settled after a restart too."""
+        if self.learned == self._node.log.outline.length:
+            self._disk.settle(self.digest_of_first(self.learned))
 
     def stay_heard(self) -> None:
         """Call often during long work, since no tick can come before the loop's turn has ended.
@@ -300,7 +306,8 @@ class _Disk:
         stored = seats if seats.number else ledger.seats
         self.found = Write(ledger.promised, ledger.outline, self._guard.vouches, None, stored)
         self._report, self._busy_poll = report, busy_poll
-        self._queue: SimpleQueue[Write | None] = SimpleQueue()
+        self._queue: SimpleQueue[Write | int | None] = SimpleQueue()
+        self._last_commit = LastCommit(folder)
         self._closing = threading.Event()
         self._thread = threading.Thread(target=self._serve, name="ledger", daemon=True)
         self._thread.start()
@@ -308,6 +315,9 @@ class _Disk:
     def write(self, write: Write) -> None:
         self._queue.put(write)
         self._busy_poll.rest()
+
+    def settle(self, digest: int) -> None:
+        self._queue.put(digest)
 
     def read(self, term: int, start: int, stop: int) -> Iterator[bytes]:
         return self._ledger.read(term, start, stop)
@@ -319,13 +329,16 @@ class _Disk:
         self._queue.put(None)
         self._thread.join()
         self._guard.close()
+        self._last_commit.close()
         self._ledger.close()
 
     def _serve(self) -> None:
         while True:
             batch = [self._queue.get()]
             batch += [self._queue.get() for _ in range(self._queue.qsize())]
-            writes = [write for write in batch if write]
+            for digest in (each for each in batch if isinstance(each, int)):
+                self._last_commit.note(digest)
+            writes = [each for each in batch if isinstance(each, Write)]
             if (writes and not self._sync(writes)) or batch[-1] is None:
                 return
 

@@ -473,6 +473,7 @@ class SharedHistory:
                 job=lambda: history.job,
                 check=self._require_token,
                 own_set=self._shared.own_set,
+                tenure=self._shared.tenancy(folder).tenure,
             )
             self._archivist = self._archivist or found
         return self._archivist

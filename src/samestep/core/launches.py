@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from pathlib import PurePath
 
 from msgspec import Struct
+from msgspec.structs import replace
 from xxhash import xxh3_64_hexdigest
 
 from samestep.core.os_text import storable
@@ -24,6 +25,9 @@ class Launch(Struct, frozen=True, array_like=True, tag=True):
     is_pool: bool = False
     # The random name of a pool's own set of coordinators, whose addresses another pool may get.
     own_set: str = ""
+    # With neither a name nor a shared folder: the --dir, and the variables that the program names.
+    home: str = ""
+    variables: tuple[tuple[str, int], ...] = ()
 
     @classmethod
     def of(
@@ -38,7 +42,17 @@ class Launch(Struct, frozen=True, array_like=True, tag=True):
     def differs_from(self, other: "Launch | None") -> bool:
         if other is None:
             return False
-        return self.words != other.words or len({self.folder, other.folder} - {None}) > 1
+        has_two_folders = len({self.folder, other.folder} - {None}) > 1
+        return self.words != other.words or has_two_folders or bool(self.settings_unlike(other))
+
+    def settings_unlike(self, other: "Launch | None") -> list[str]:
+        """Two jobs cannot have one --dir on a host, so variables count only where that differs."""
+        if other is None or len({self.home, other.home} - {""}) < 2:
+            return []
+        return sorted({name for name, _ in {*self.variables} ^ {*other.variables}})
+
+    def as_recorded(self) -> "Launch":
+        return replace(self, home="", variables=())
 
     def __str__(self) -> str:
         return f"`{self.words}`" + (f" and --checkpoint-dir {self.folder}" if self.folder else "")

@@ -54,17 +54,16 @@ class _File(NamedTuple):
 def overlaps(corpus: Manifest, *, within_phases: bool = False) -> Iterator[str]:
     """A remark for each such source, with the remedy.
 
-    With `within_phases`, a mixture's sources are also compared with each other. That can take too
-    many reads for a job's start.
+    Within one mixture, files that have been copied are found only with `within_phases`. That can
+    take too many reads for a job's start.
     """
     by_place, by_name, known = dict[object, _File](), dict[object, _File](), set[str]()
 
     def remember(own: list[_File]) -> None:
         for file in own:
-            by_place[file.place] = file
             by_name.update(dict.fromkeys(file.names, file))
 
-    for step, numbers in corpus.weights.items() if within_phases or len(corpus.weights) > 1 else ():
+    for step, numbers in corpus.weights.items() if len(corpus.sources) > 1 else ():
         sources = (corpus.sources[number] for number in numbers)
         new = [(x, x.files) for x in sources if x.files and x.files.digest not in known]
         listed = [
@@ -77,9 +76,10 @@ def overlaps(corpus: Manifest, *, within_phases: bool = False) -> Iterator[str]:
             alike = (pair for pair in unmoved if pair[0].content == pair[1].content)
             if found := next(alike, None) or next(filter(_begin_alike, namesakes), None):
                 yield _remark(step, *found)
+            by_place.update((file.place, file) for file in own)
             if within_phases:
                 remember(own)
-        for own in () if within_phases else listed:
+        for own in listed if len(corpus.weights) > 1 and not within_phases else ():
             remember(own)
         known.update(files.digest for _, files in new)
 

@@ -13,6 +13,8 @@ from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
+import msgspec
+
 from samestep.core.entries import Halt
 from samestep.core.errors import (
     DEPARTURE,
@@ -25,6 +27,7 @@ from samestep.core.errors import (
 )
 from samestep.core.launches import Launch
 from samestep.core.messages.status import SPENT, Status
+from samestep.core.os_text import storable
 from samestep.core.seats import Seats
 from samestep.launcher import other_job
 from samestep.launcher.commands import Commands
@@ -38,7 +41,7 @@ from samestep.launcher.handover import (
 )
 from samestep.launcher.hosts import await_own_name
 from samestep.launcher.logs import log_as
-from samestep.launcher.missed_end import note_missed_end, shared_halt
+from samestep.launcher.missed_end import entries_known, note_missed_end, shared_halt
 from samestep.launcher.mounts import require_ledgers_folder
 from samestep.launcher.occupancy import occupy
 from samestep.launcher.options import AgentOptions, check_coordinator_count
@@ -47,6 +50,7 @@ from samestep.launcher.progress import Progress
 from samestep.launcher.renumber import note_new_name, renumber
 from samestep.launcher.run_folder import RunFolder
 from samestep.launcher.seating import Seating, in_order, outset_of
+from samestep.launcher.settings import named_variables
 from samestep.launcher.supervisor import RunResult, Service, Supervisor
 from samestep.protocol.choice_of_seats import Outset
 from samestep.protocol.succession import host_in
@@ -57,6 +61,7 @@ from samestep.storage.tenancy import require_own_shared
 from samestep.system.event_loop import on_a_thread
 from samestep.system.lock import make_lock
 from samestep.system.paths import Location, locate
+from samestep.transport.access import read_secret
 
 log = logging.getLogger(__name__)
 
@@ -95,6 +100,10 @@ def run_one_machine(
     given = str(locate(options.checkpoint_dir)) if options.checkpoint_dir else ""
     shared, remembered = home.choose_shared(options.checkpoint_dir)
     options = replace(options, checkpoint_dir=shared)
+    launch = Launch.of(job_name, options.command, given)
+    if not (job_name or given) and len(names) > 1:
+        variables = named_variables(options.command[0], read_secret(secret_file))
+        launch = msgspec.structs.replace(launch, home=storable(str(home.path)), variables=variables)
     commands = Commands(
         options=options,
         folder=home.path,
@@ -102,7 +111,7 @@ def run_one_machine(
         addresses=listed,
         coordinators=[],
         host=names[place],
-        launch=Launch.of(job_name, options.command, given),
+        launch=launch,
         machines=len(names) - spares,
         host_number=place,
         crew=len(names),
@@ -156,6 +165,7 @@ def _serve(supervisor: "OneMachine", home: RunFolder, names: list[str]) -> RunRe
         if commands.coordinators:
             found = heritages(home, commands.coordinators, commands.addresses, shared)
             supervisor.commands = replace(commands, heritages=found)
+            supervisor.entries_known = entries_known(home)
             home.attend()
             home.publish(note)
         supervisor.seating.evidence = evidence_of(home, commands)
@@ -197,6 +207,7 @@ class OneMachine(Supervisor):
         self._looking: asyncio.Future[Halt | None] | None = None
         self._looked_at, self._entries_at_first = 0.0, 0
         self._shared_halt: Halt | None = None
+        self.entries_known = 0  # To this host when it was launched, if it has a seat.
         self._gone_at: float | None = None  # When the notice of a SIGTERM runs out.
         self._is_early = False  # Whether it has met coordinators whose run had ended.
         self._is_refused = False  # Whether it has met those of another job.
@@ -355,7 +366,8 @@ class OneMachine(Supervisor):
 
     def leaderless(self) -> None:
         words = self.client.words.values()
-        self._heard_at = time.monotonic() if words else self._heard_at
+        if any(word.coordinator.address not in self.commands.own_addresses for word in words):
+            self._heard_at = time.monotonic()
         if any(word.coordinator.waiting_for == SPENT for word in words):
             self._come_early()
         elif why := other_job.by_coordinators(words, self.commands, has_joined=self._has_started):
@@ -393,13 +405,16 @@ class OneMachine(Supervisor):
         is_due = time.monotonic() > self._looked_at + max(_LOOK_S, self.commands.machines / 2)
         if shared and (self._has_started or self._finds_nobody) and is_due and not self._looking:
             self._looked_at = time.monotonic()
-            self._looking = on_a_thread(partial(shared_halt, shared, self._entries_at_first))
+            known = self._entries_at_first if self._has_started else self.entries_known
+            self._looking = on_a_thread(partial(shared_halt, shared, known))
 
     @property
     def _finds_nobody(self) -> bool:
         """Whether no coordinator has answered for longer than a next launch would need to come."""
         options = self.commands.options
         silent_s = time.monotonic() - self._heard_at
+        if self.commands.coordinators and (self.client.has_leader or not self.entries_known):
+            return False  # A job that goes on with empty disks needs this host for its next run.
         return not options.pool and silent_s > _LATE_TIMEOUTS * options.machine_timeout
 
     def _just_missed(self, halt: Halt) -> bool:

@@ -139,7 +139,7 @@ def hand_over(home: RunFolder, now: list[str], leaders: Status) -> None:
     history = None
     with suppress(DataError, UsageError):  # Then it is of no use to the job or to a reader.
         history = history_of(home)
-    if history and leaders.job == f"{history.job:016x}":
+    if history and history.job in (0, int(leaders.job or "0", 16)):
         home.leave_behind(now)
 
 

@@ -98,6 +98,7 @@ class _WholeJob(Supervisor):
         self._spares, self._savers = spares, _agents_with_checkpoints(commands.folder)
         self._kept_out: set[int] = set()
         self._dropped: Service | None = None  # The last agent that no other replaces.
+        self._size, self._lost = 0, 0  # The machines that the job wants, and those dropped since.
 
     def first_agents(self) -> int:
         return min(self.commands.crew, _MOST_BLANKS)
@@ -122,18 +123,20 @@ class _WholeJob(Supervisor):
             least = self.commands.options.policy(self.commands.machines).min_machines
             if len(status.agents) < (least or status.wanted_machines) and status.state != "running":
                 return super().turned_away(service)
-            self._spares -= 1  # Another on this host might fare the same, for ever.
+            self._lost += 1  # Another on this host might fare the same, for ever.
             self._dropped = service
         self._kept_out.add(self.agents.pop(service.number).number)
 
     def ensure_agents(self, machines: int) -> None:
+        if machines != self._size:  # A resize asks for new ones.
+            self._size, self._lost, self._dropped = machines, 0, None
         if self._dropped:
             status = self.client.report.status
             if TOO_FEW in status.waiting_for and len(status.agents) >= len(self.agents):
                 return super().turned_away(self._dropped)
         numbers = (x for x in chain(self._savers, count()) if x not in self._kept_out)
         free = (number for number in numbers if number not in self.agents)
-        while len(self.agents) < min(machines, MAX_LOCAL_MACHINES) + self._spares:
+        while len(self.agents) < min(machines, MAX_LOCAL_MACHINES) + self._spares - self._lost:
             self.start_agent(next(free))
 
     async def pause(self) -> None:

@@ -52,7 +52,10 @@ def by_coordinators(words: Collection[Presence], commands: Commands, *, has_join
 
 
 def _by_launch(theirs: Launch, own: Launch | None) -> str:
-    why = _refusal(as_given(f"it was launched with {theirs}, and this host with {own}"))
+    sign = f"it was launched with {theirs}, and this host with {own}"
+    if names := theirs.settings_unlike(own):
+        sign = f"it was launched with {theirs}, --dir {theirs.home} and another {', '.join(names)}"
+    why = _refusal(as_given(sign))
     why += ". If they are one job, give all its hosts the same command, or one --job-name"
     return why + ". To change a pool's, stop the job and resume it" * theirs.is_pool
 

@@ -149,6 +149,8 @@ class Seating:
             if is_running or not is_locked(folder):
                 mark_host(folder, self._host)
                 self._summoned[summons.address] = time.monotonic()
+                if not self.attends:  # Commands would take the spare's ledger for the job's.
+                    self.note()
 
     def _enter(self, seats: Seats) -> None:
         supervisor, addresses, before = self._supervisor, in_order(seats), self._seats
@@ -177,7 +179,7 @@ class Seating:
             if commands.run or not self._outset:
                 moved = (seats, digest_of(self._hosts)) if seats.number else (None, 0)
                 self._home.note_seats(*moved)
-                if places and not self.attends:
+                if (places or self._summoned) and not self.attends:
                     self._home.attend()
                     self.attends = True
                 if self.attends:

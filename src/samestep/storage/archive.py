@@ -107,7 +107,7 @@ class Archive:
         """The last entry, if there are more than `known`. Those before it are not checked."""
         later = (segment for segment in self.segments() if segment.stop > known)
         newest = max(later, key=lambda segment: segment.stop, default=None)
-        return next(reversed(self._load(newest)), None) if newest else None
+        return next(reversed(self.load(newest)), None) if newest else None
 
     def read(self, *, keep: bool = True) -> list[bytes]:
         """All the entries. Raises `DataError` unless they are whole, and one history.
@@ -154,14 +154,14 @@ class Archive:
         length = len(digests) - 1
         if segment.start > length:
             raise DataError(f"{self.path} lacks entries {length} to {segment.start - 1}")
-        rest = self._load(segment)[length - segment.start :] if segment.stop > length else []
+        rest = self.load(segment)[length - segment.start :] if segment.stop > length else []
         more = list(accumulate(rest, extended, initial=digests[min(length, segment.stop)]))
         if more[-1] != segment.digest:
             raise DataError(f"{self._file(segment)} is damaged, or belongs to another job")
         digests.extend(more[1:])
         return rest
 
-    def _load(self, segment: Segment) -> list[bytes]:
+    def load(self, segment: Segment) -> list[bytes]:
         path = self._file(segment)
         try:
             with trying_to(f"read {path}"):

@@ -24,8 +24,9 @@ from xxhash import xxh3_64_intdigest
 from samestep.core.errors import DataError, UsageError, trying_to
 from samestep.core.seats import Holding, Seats
 from samestep.protocol.consensus import Block, Outline, Position, Write
-from samestep.protocol.consensus.lineage import digests_of, diverged, most_advanced, settled_digests
+from samestep.protocol.consensus.lineage import digests_of, diverged, most_advanced
 from samestep.protocol.consensus.messages import Ending
+from samestep.storage.last_commit import LastCommit
 from samestep.system.atomic import replacing, sync_name
 from samestep.system.lock import lock_folder
 from samestep.system.trusted_files import open_no_link, refuse_links
@@ -418,11 +419,11 @@ def _verdict(path: Path, error: DataError) -> DataError:
 
 
 def _examine(database: sqlite3.Connection, path: Path, outline: Outline) -> Sequence[int]:
-    """Checks the structure, every entry, and that it takes writes. Returns `settled_digests`."""
+    """Checks the structure, every entry, and that it takes writes. Returns what is settled."""
     if (result := database.execute("PRAGMA quick_check(1)").fetchone()[0]) != "ok":
         raise CorruptLedger(f"{path} is corrupt ({result})")
     database.execute("UPDATE head SET value = value WHERE 0")
-    return settled_digests(_read_all(database, path, outline))
+    return LastCommit(path.parent).settled(_read_all(database, path, outline))
 
 
 def _unusable(path: Path, cause: object) -> DataError:

@@ -124,6 +124,12 @@ class Tenancy:
         self._turn = threading.Lock()
         self._was_free = False
         self._renewed_at: float | None = None
+        self._tenure = 0, -inf  # Its number, and the time before which nobody can take the lease.
+
+    def tenure(self) -> int:
+        """The same number for as long as no other can have had the lease, and otherwise 0."""
+        number, safe_until = self._tenure
+        return number if time.monotonic() < safe_until else 0
 
     def hold(self) -> None:
         """Takes the folder, or renews the hold. Call it before each write. It may block.
@@ -268,11 +274,13 @@ class Tenancy:
         if self._renewed_at is not None and time.monotonic() < self._renewed_at + RENEW_S / 2:
             return
         path, is_new, has_lapsed = self._folder / _LEASE, False, False
+        began_at = time.monotonic()
         while not self._is_ours(seen := self._lease()):
             is_new = True
             if seen is None:
                 create_new(path, self._new_lease())
             elif has_lapsed := self._has_lapsed(seen, self._lease):
+                began_at = time.monotonic()
                 write_durably(path, self._new_lease())
                 time.sleep(RENEW_S)  # Another newcomer may have written too. The last one wins.
         if has_lapsed:
@@ -282,6 +290,7 @@ class Tenancy:
         else:
             write_durably(path, self._new_lease())
         self._renewed_at = time.monotonic()
+        self._tenure = self._tenure[0] + (is_new or not self.tenure()), began_at + _LEASE_S
 
     def _has_lapsed(self, seen: bytes, read: Callable[[], bytes | None]) -> bool:
         """Watches another's lease. Returns False if it is given up meanwhile."""

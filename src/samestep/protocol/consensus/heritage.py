@@ -61,8 +61,14 @@ def _fellows(best: PeerStatus, everyone: Collection[PeerStatus]) -> set[str]:
         if not each.heritage:  # It has had a leader among the present coordinators.
             found.add(each.sender)
         elif best.heritage.company != LEFT_OUT and (
-            each.heritage.company == best.heritage.company
-            or each.position.term == best.position.term
+            each.heritage.company == best.heritage.company or _had_one_leader(best, each)
         ):
             found.update(each.heritage.ledgers or [each.sender])
     return found
+
+
+def _had_one_leader(*two: PeerStatus) -> bool:
+    """A mark may lag behind its log. But so may a log behind its mark, after a later promise."""
+    first, second = (each.position.term for each in two)
+    marks = {each.heritage.company for each in two if each.heritage} - {""}
+    return first == second and (len(marks) < 2 or all(each.promised == first for each in two))

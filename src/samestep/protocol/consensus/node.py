@@ -360,7 +360,9 @@ class Node:
 
     @property
     def holding(self) -> Holding:
-        return Holding(self.log.seats, self.lineage.length)
+        """Until it has had a leader, it counts as a launcher does that reads its disk."""
+        by_disk = max(self.log.outline.length - 1, self.learned)
+        return Holding(self.log.seats, min(self.lineage.length, by_disk))
 
     def _is_news(self, status: PeerStatus) -> bool:
         """Rules 11 and 12: whether to enter a peer's set."""

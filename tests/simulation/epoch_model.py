@@ -1,0 +1,169 @@
+"""An exhaustive search of rules 7 to 12 of docs/ledger.md, over moved seats and changed lists.
+
+    python -m tests.simulation.epoch_model HOSTS TERMS
+
+One step is a whole term, which is cut short at any point. Its coordinators are started in any set
+that was ever in force, or in a new one on any three hosts, so no launcher's choice is trusted.
+Terms do not overlap: the simulator has that. The sets, the guard's names for them, rule 9 and the
+choice of a log are the real ones.
+
+One disk may be emptied, while two others are voters of the last set. No launch has three empty
+disks, and no ledger is adopted.
+"""
+
+import sys
+from functools import cache
+from itertools import combinations
+from types import SimpleNamespace
+from typing import NamedTuple
+
+from samestep.core.seats import Holding, Seats
+from samestep.protocol.choice_of_seats import last_set
+from samestep.protocol.consensus.heritage import shortfall
+from samestep.protocol.consensus.lineage import most_advanced
+from samestep.protocol.consensus.messages import Ending, Heritage, Position
+from samestep.storage.rollback_guard import company_of
+
+from .world import Violation
+
+
+class Host(NamedTuple):
+    log: tuple = ()  # Each entry is the number of the step that made it.
+    term: int = 0
+    promised: int = 0
+    proposal: Seats | None = None
+    seats: Seats | None = None
+    mark: str = ""
+    guard: int = 0  # The company in which it is a voter.
+
+    @property
+    def position(self):
+        return Position(self.term, len(self.log))
+
+
+class State(NamedTuple):
+    hosts: tuple
+    committed: tuple
+    sets: frozenset  # All that have been in force.
+    last: Seats  # The one that came into force last.
+
+
+def subsets(items):
+    return [each for size in range(1, len(items) + 1) for each in combinations(items, size)]
+
+
+@cache
+def companies(seats, place):
+    return {company_of(seats, number) for number in seats.tenure(str(place))}
+
+
+@cache
+def present(seats):
+    return company_of(seats, seats.number)
+
+
+class Rules:
+    def new_set(self, places, heard):
+        listed = Seats.of(map(str, places))
+        last = last_set([Holding(each.seats, len(each.log[:-1])) for each in heard])
+        return listed.after(last) if last else listed
+
+    def votes(self, host, place, seats):
+        return host.guard in companies(seats, place)
+
+    def have_heritage(self, hosts):
+        def status(name, host):
+            found = {"heritage": Heritage(host.mark, (), False), "promised": host.promised}
+            return SimpleNamespace(sender=name, position=host.position, **found)
+
+        return not shortfall([status(str(at), each) for at, each in enumerate(hosts)])
+
+    def is_in_force(self, proposal, opened):
+        return sum(str(place) in proposal.addresses for place in opened) >= 2
+
+    def elections(self, state):
+        """Each set and roster that can win a term."""
+        hosts, sets = state.hosts, set(state.sets)
+        for places in combinations(range(len(hosts)), 3):
+            sets |= {self.new_set(places, x) for x in (hosts, [hosts[at] for at in places])}
+        for seats in sets:
+            places = sorted(map(int, seats.addresses))
+            for roster in *combinations(places, 2), places:
+                own = [hosts[at] for at in roster]
+                longest = max((each.log[:-1] for each in own), key=len)
+                if any(longest[: len(x.log[:-1])] != x.log[:-1] for x in own) or not longest:
+                    continue
+                votes = sum(self.votes(hosts[at], at, seats) for at in roster)
+                if votes >= 2 or (len(own) == 3 and self.have_heritage(own)):
+                    yield seats, roster
+
+    def terms(self, state, seats, roster, entry):
+        """Each state in which that term may end."""
+        best, hosts = adopted(state, roster), list(state.hosts)
+        term = 1 + max(hosts[at].promised for at in roster)
+        for at in roster:
+            guard = present(seats) * self.votes(hosts[at], at, seats)
+            stored = seats if seats.number else hosts[at].seats
+            hosts[at] = hosts[at]._replace(promised=term, guard=guard, seats=stored)
+        for proposal in proposals(seats, best, len(hosts), entry):
+            for opened in subsets(roster):
+                after, sets, log = list(hosts), state.sets | {seats}, state.committed
+                for at in opened:
+                    among, mark = None if seats.is_plain else seats, hosts[at].mark
+                    after[at] = Host(best.log, term, term, proposal, among, mark, present(seats))
+                last = seats if len(opened) >= 2 and proposal not in sets else state.last
+                if proposal and proposal not in sets and self.is_in_force(proposal, opened):
+                    sets, log, last = sets | {proposal}, best.log, proposal
+                yield State(tuple(after), log, sets, last)
+                if proposal or len(opened) < 2:
+                    continue
+                for at in roster:
+                    after[at] = after[at]._replace(mark=",".join(seats.lists[0]))
+                for took in subsets(opened):
+                    log = (*best.log, entry)
+                    grown = (x._replace(log=log) if at in took else x for at, x in enumerate(after))
+                    yield State(tuple(grown), log if len(took) >= 2 else best.log, sets, last)
+
+
+def adopted(state, roster):
+    own = [state.hosts[at] for at in roster]
+    logs = [(x.position, Ending(len(x.log[:-1]), hash(x.log[:-1]), hash(x.log))) for x in own]
+    return own[most_advanced(logs)]
+
+
+def proposals(seats, best, size, line):
+    if best.proposal and best.proposal.is_next_after(seats):
+        return [best.proposal]
+    free = sorted({*map(str, range(size))} - {*seats.addresses})
+    origin = {"line": line, "length": len(best.log)}
+    return [None, *(seats.replacing(old, new, **origin) for old in seats.addresses for new in free)]
+
+
+def search(rules, size, terms):
+    """Returns how many states there are. No election from any may lack a commit, and one is won."""
+    first = Seats.of("012")
+    served = Host((0, 0), 1, 1, None, None, "0,1,2", present(first))
+    start = State((served,) * 3 + (Host(),) * (size - 3), served.log, frozenset([first]), first)
+    level, count = {(start, False): ()}, 0
+    for entry in range(1, terms + 1):
+        for (state, _), story in [each for each in level.items() if not each[0][1]]:
+            voters = {at for at, x in enumerate(state.hosts) if rules.votes(x, at, state.last)}
+            for at in (each for each in range(size) if len(voters - {each}) >= 2):
+                hosts = *state.hosts[:at], Host(), *state.hosts[at + 1 :]
+                level[state._replace(hosts=hosts), True] = (*story, f"{at} is emptied")
+        reached, count = {}, count + len(level)
+        for (state, is_damaged), story in level.items():
+            if not (elections := list(rules.elections(state))) and not is_damaged:
+                raise Violation(f"no launch goes on after {story}, in {state}")
+            for seats, roster in elections:
+                told = *story, (seats.order, seats.addresses, roster)
+                if adopted(state, roster).log[: len(state.committed)] != state.committed:
+                    raise Violation(f"a commit is lost by {told}, in {state}")
+                for after in rules.terms(state, seats, roster, entry) if entry < terms else ():
+                    reached.setdefault((after, is_damaged), told)
+        level = reached
+    return count
+
+
+if __name__ == "__main__":
+    print(f"{search(Rules(), *map(int, sys.argv[1:])):,} states, all sound")
