@@ -61,6 +61,17 @@ def test_a_new_host_finds_the_seats(make):
     job.launch().resumes()
 
 
+def test_a_resume_may_drop_one_host_that_a_seat_has_moved_to(make):
+    job = make(Moved, hosts=5, spares=3, seated=[1, 4, 5]).begin()
+    job.hosts.remove(5)
+    for _ in range(2):
+        job.launch(spares=2).ask_through([1, 4, 2])
+        job.resumes()
+        job.before = job.status()
+        job.stop()
+        assert {job.code(host) for host in job.hosts} == {Exit.STOPPED}
+
+
 def test_a_refused_start_keeps_the_seats(make):
     job = make(Moved, hosts=5, spares=3, seated=[1, 4, 5]).begin()
     job.launch(5, 4, 3, 2, 1, port=29620)

@@ -274,6 +274,8 @@ def launch_again_and_again(world, job):
         holders = set(map(host_in, last.addresses)) if last else set(hosts)
         is_promised = len((holders - {damaged}) & set(hosts[:3])) >= 2
         is_promised |= bool(last and last.number and holders <= set(hosts))
+        if last and not last.is_plain and len(holders & set(hosts[:3])) < 2:
+            is_promised |= len((holders - {damaged}) & set(hosts)) >= 2
         job.is_promised = is_promised
         for name in random.sample(hosts, len(hosts)):
             job.launch(name, hosts)

@@ -1,6 +1,6 @@
 """Which set of coordinators a host of `launch` takes for its job's, until it has met a leader.
 
-The ledger that has come furthest names the last set. If the launch cannot seat that, its first
+The ledger that has come furthest names the last set. If the launch cannot seat that, other
 hosts begin the next epoch. A host chooses from its own disk, and again from all that it hears, so
 hosts that hear each other come to agree. Silence changes no choice. A wrong one costs only time,
 since the ledgers decide whether a set may elect (rules 9 and 12 of docs/ledger.md).
@@ -8,10 +8,11 @@ since the ledgers decide whether a set may elect (rules 9 and 12 of docs/ledger.
 
 from collections.abc import Collection
 from dataclasses import dataclass, field
+from itertools import cycle
 
 from samestep.core.messages.status import Presence
 from samestep.core.seats import Holding, Seats
-from samestep.protocol.succession import host_in
+from samestep.protocol.succession import host_in, moved_to
 
 
 @dataclass
@@ -36,9 +37,22 @@ class Outset:
     def choose(self, words: Collection[Presence] = ()) -> Seats:
         """`words` are the last that it has heard from coordinators of the same launch."""
         last = last_set(self.holdings) or self.listed
+        heirs = self._heirs(last, words)
         if not last.number:
-            return last if last.first == self.listed.first else self.listed.after(last)
-        return last if self._can_seat(last, words) else self.listed.after(last)
+            return last if last.first == heirs.first else heirs.after(last)
+        return last if self._can_seat(last, words) else heirs.after(last)
+
+    def _heirs(self, last: Seats, words: Collection[Presence]) -> Seats:
+        """The first hosts, unless it takes later ones to have most of the last ledgers."""
+        first = set(map(host_in, self.listed.first))
+        staying = [each for each in last.addresses if host_in(each) in self.hosts]
+        among_first, half = sum(host_in(x) in first for x in staying), len(last.addresses) // 2
+        is_needed = among_first <= half < len(staying) and ports_of(last) == ports_of(self.listed)
+        if not is_needed or self._is_given_up(last, words):
+            return self.listed
+        free = cycle(sorted(self.hosts, key=set(map(host_in, staying)).__contains__))
+        lost = sorted({*last.addresses} - {*staying})
+        return Seats.of([*staying, *(moved_to(next(free), each) for each in lost)])
 
     def _can_seat(self, last: Seats, words: Collection[Presence]) -> bool:
         hosts = set(map(host_in, last.addresses))
@@ -47,14 +61,18 @@ class Outset:
         is_same_job = self.listed.first in last.lists and bool(serving or self.is_last_command)
         if ports_of(last) != ports_of(self.listed) or not (hosts <= {*self.hosts} or is_same_job):
             return False
+        return not self._is_given_up(last, words)
+
+    def _is_given_up(self, last: Seats, words: Collection[Presence]) -> bool:
+        """Whether a ledger of that set has come to the first hosts under another name."""
         # An old ledger may have learned of that set and then left it, so it has no say in this.
-        near = _longest(self.holdings) - 1
+        hosts, near = set(map(host_in, last.addresses)), _longest(self.holdings) - 1
         is_given_up = (self.former_name in hosts and self._own_settled >= near) or any(
             word.seats.epoch > last.epoch and word.seats.first == self.listed.first
             for word in words
             if word.holding and word.holding.seats == last and word.holding.settled >= near
         )
-        return not is_given_up or any(word.leads for word in serving)
+        return is_given_up and not any(word.leads for word in words if word.seats == last)
 
 
 def last_set(holdings: Collection[Holding]) -> Seats | None:
