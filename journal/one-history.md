@@ -47,7 +47,7 @@ and whose last entry stood where another log had a settled one. A promise now ca
 
 ## What is left
 
-A log's last entry may be committed without its coordinator knowing. If that is all by which it has
+A log's last entry may be committed without its coordinator knowing ([a step that it knew of is kept](bugs/last-entry-replaced-in-silence.md)). If that is all by which it has
 diverged, it is replaced in silence. For the same reason a stateless job's ledger that a fork continues
 at its very end passes for an old copy of the fork's, and loses its final halt.
 

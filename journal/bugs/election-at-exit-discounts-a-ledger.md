@@ -10,6 +10,6 @@
 
 **A failed attempt.** I first let a ledger of an earlier term count if it was as long as the newest. An independent test lost 25 commits through that: a host that is killed just after a launch's election has the same positions.
 
-**Test.** The one above, which meets the race only now and then. None forces it yet.
+**Test.** `test_no_election_is_held_while_the_coordinators_exit` runs the real `wind_down` on simulated nodes whose followers are slow to exit. With SIGTERM to all at once, they elect every time.
 
 **Cost.** The exit takes one coordinator's exit longer.

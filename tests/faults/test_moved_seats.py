@@ -117,6 +117,7 @@ def test_a_dropped_host_does_not_say_that_it_has_stopped_the_job(make):
     assert {job.code(host) for host in job.hosts} == {Exit.STOPPED}
     refused = command("stop", "--dir", job.folder / "agent-3")
     assert refused.returncode == Exit.USAGE and "whether others have resumed it" in refused.stderr
+    assert "this host last saw" in command("status", "--dir", job.folder / "agent-3").stderr
 
 
 def test_a_stop_through_a_host_that_has_lost_its_seat_sees_the_end(make, monkeypatch):

@@ -8,7 +8,9 @@ import pytest
 
 from samestep.client import Client, Target
 from samestep.core.messages.agents import ResizeRequest, StopRequest
+from samestep.storage.archive import Archive
 from samestep.storage.run_files import RunFiles
+from samestep.storage.tenancy import tenants
 from tests.launcher.hosts import Hosts, kill_all, steps_in
 
 pytestmark = pytest.mark.slow
@@ -180,3 +182,18 @@ def test_each_resize_is_confirmed_by_its_own_entry(shell):
     later = shell.status_when(lambda now: now.committed_steps >= reached + 3, target)
     assert later.wanted_machines == 3
     kill_all(shell, *shell.commands)
+
+
+@pytest.mark.slow
+def test_a_shared_folder_tells_a_running_job_from_a_killed_one(shell):
+    job = shell.start("run", "--dir", "run", "--checkpoint-dir", "shared", *shell.endless)
+    shell.until(Archive(shell.folder / "shared").length)
+    assert shell.run("status", "--dir", "shared", "--json").json["state"] == "running"
+    kill_all(shell, job)
+    shell.until(lambda: not tenants(shell.folder / "shared"))
+    assert shell.run("status", "--dir", "shared", "--json").json["state"] == "interrupted"
+
+
+def test_a_host_with_no_coordinator_does_not_call_its_job_over(shell):
+    (shell.folder / "run/agent-3").mkdir(parents=True)
+    assert "has no coordinator" in shell.run("resize", "--dir", "run", "--machines", 2, code=2).err

@@ -70,6 +70,11 @@ def resize(
     """Change the number of machines between two steps, with the job running."""
     target = Target.of_options(folder, coordinators, secret_file)
     if not target.request(ResizeRequest(machines), timeout):
+        if target.folder and not target.folder.ledgers() and target.folder.folders_of("agent"):
+            raise UsageError(
+                f"{folder} has no coordinator, so a job cannot be reached through it. Give the "
+                "--dir on a coordinator's host, or --coordinators"
+            )
         where = f"in {folder}" if folder else f"at {coordinators}"
         raise UsageError(f"no job is running {where}: resume it with --machines {machines}")
     print(f"the job's size becomes {machines} between two steps, once that many agents are there")

@@ -1,5 +1,6 @@
 """`samestep status`: how far a job has come, and what it waits for."""
 
+import sys
 import time
 from collections.abc import Iterator
 from typing import Annotated
@@ -15,8 +16,15 @@ from samestep.client import TIMEOUT_S, NoLeader, Target
 from samestep.core.errors import Exit
 from samestep.core.messages.status import CoordinatorStatus, Fault, Status, Suspect
 from samestep.launcher.progress import headline
+from samestep.storage.claims import FolderClaim
+from samestep.storage.run_files import RunFiles
+from samestep.storage.tenancy import is_in_use
 
 _WATCH_EVERY_S = 1.0
+_MAY_GO_ON = "stopped", "failed", "interrupted"
+_LAST_SEEN = (
+    "that is what this host last saw. With no shared folder, it cannot tell if others went on"
+)
 
 
 def status(
@@ -33,11 +41,27 @@ def status(
         with target.connected() as followed:
             return _watch(followed, timeout, json=json)
     try:
-        print_status(target.status(timeout), json=json)
+        print_status(found := _status_of(target, timeout), json=json)
+        if (home := target.folder) and found.state in _MAY_GO_ON and _is_sitting_out(home):
+            print(f"samestep: {_LAST_SEEN}", file=sys.stderr)
     except NoLeader as error:
         if json:
             print_status(error, json=True)
         raise
+
+
+def _is_sitting_out(home: RunFiles) -> bool:
+    return home.has_fellows and not (home.live or home.shared())
+
+
+def _status_of(target: Target, timeout_s: float) -> Status:
+    """A folder that does not reach the job can still show that its coordinators are at work."""
+    status, folder = target.status(timeout_s), target.folder
+    if status.state == "interrupted" and folder and not folder.original():
+        shared = folder.shared()
+        if shared and f"{FolderClaim(shared).owner():016x}" == status.job and is_in_use(shared):
+            status.state = "running"
+    return status
 
 
 def print_status(news: Status | NoLeader, *, json: bool) -> None:
@@ -65,7 +89,7 @@ def _updates(target: Target, timeout_s: float) -> Iterator[Status | NoLeader]:
     was_there = False  # A watch may begin before its job does.
     while True:
         try:
-            status = target.status(timeout_s)
+            status = _status_of(target, timeout_s)
         except NoLeader as error:
             yield error
             if was_there and error.are_all_gone and target.folder is None:
@@ -94,8 +118,8 @@ def _rows(status: Status) -> Iterator[tuple[str, str]]:
         yield "state", f"{status.state}, and a resume changed nothing: {halt.reason}"
     elif halt and status.state != "finished":
         yield "state", f"{status.state}: {halt.reason}"
-    elif status.state == "interrupted" and not status.coordinators:
-        yield "state", "running or interrupted: this is the shared folder's copy, which may lag"
+    elif status.state == "running" and not any(each.address for each in status.coordinators):
+        yield "state", "running: this is the shared folder's copy, which may lag"
     else:
         yield "state", status.state
     yield "progress", headline(status)

@@ -59,6 +59,17 @@ def tenants(folder: Location) -> list[str]:
     return [] if (name := _holder(folder)) is None else _spelled(name).split(",")
 
 
+def is_in_use(folder: Location) -> bool:
+    """Whether live coordinators hold it. A lease is watched for two renewals. See `tenants`."""
+    lease, give_up = Tenancy(folder, ())._lease, time.monotonic() + 2 * RENEW_S
+    with trying_to(f"read {folder}"):
+        if (seen := lease()) is None:
+            return bool(tenants(folder))
+        while (now := lease()) == seen and time.monotonic() < give_up:
+            time.sleep(RENEW_S / 8)
+    return now not in (None, seen)
+
+
 def _holder(folder: Location) -> bytes | None:
     with trying_to(f"read {folder}"), suppress(FileNotFoundError):
         return (folder / _LEASE).read_bytes().partition(b"\n")[0]
