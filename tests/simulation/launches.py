@@ -184,7 +184,8 @@ class Launcher(Process):
 
     def _enter(self, seats):
         before, self.seats, machine = self.seats, seats, self.machine
-        is_same = seats == before or not (seats.number or before.number)
+        is_same = seats.first == before.first and not (seats.number or before.number)
+        is_same |= seats == before
         address = next((x for x in seats.addresses if host_in(x) == machine.name), self.summons)
         if address != machine.address or not (is_same or self.has_met_leader):
             self._end_coordinator()

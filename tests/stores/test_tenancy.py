@@ -16,9 +16,9 @@ def test_a_running_job_is_not_started_a_second_time_from_the_store(shell, store)
     shared, program = ("--checkpoint-dir", f"{store.url}/job"), (shell.script, "--gate", "open")
     first = shell.start("run", "--dir", "run", *shared, *program)
     shell.status_when(lambda now: now.committed_steps == 10)
-    shell.until(
-        lambda: shell.run("status", "--dir", shared[1], "--json").json["state"] == "running"
-    )
+    shell.until(lambda: store.client.find(f"{shared[1]}/history"))
+    asked = "status", "--dir", shared[1], "--json"
+    shell.until(lambda: shell.run(*asked).json["state"] == "running")
     second = shell.run("run", "--dir", "second", *shared, shell.script, code=2)
     assert "is in use by a running job" in second.err
     (shell.folder / "open").touch()

@@ -233,7 +233,8 @@ class Seating:
         self.review(client)
         # Hosts whose disks are empty learn of their seats from a coordinator, even one with none.
         is_unknown = words and not any(x.leads or x.seats == self._seats for x in words)
-        if is_unknown and self._seats.number and not (commands.run or commands.coordinators):
+        is_listed = self._seats.first == listed and not self._seats.number
+        if is_unknown and not is_listed and not (commands.run or commands.coordinators):
             for address in listed if client.seats == self._seats else ():
                 self._hear(Summons(address))
 

@@ -37,10 +37,9 @@ class Outset:
     def choose(self, words: Collection[Presence] = ()) -> Seats:
         """`words` are the last that it has heard from coordinators of the same launch."""
         last = last_set(self.holdings) or self.listed
-        heirs = self._heirs(last, words)
-        if not last.number:
-            return last if last.first == heirs.first else heirs.after(last)
-        return last if self._can_seat(last, words) else heirs.after(last)
+        if (not last.number and last.first == self.listed.first) or self._can_seat(last, words):
+            return last
+        return self._heirs(last, words).after(last)
 
     def _heirs(self, last: Seats, words: Collection[Presence]) -> Seats:
         """The first hosts, unless it takes later ones to have most of the last ledgers."""
