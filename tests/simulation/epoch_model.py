@@ -7,8 +7,8 @@ that was ever in force, or in a new one on any three hosts, so no launcher's cho
 Terms do not overlap: the simulator has that. The sets, the guard's names for them, rule 9 and the
 choice of a log are the real ones.
 
-One disk may be emptied, while two others are voters of the last set. No launch has three empty
-disks, and no ledger is adopted.
+One disk may be emptied, while two others are voters that have had a leader in the last set. No
+launch has three empty disks, and no ledger is adopted.
 """
 
 import sys
@@ -62,10 +62,16 @@ def present(seats):
     return company_of(seats, seats.number)
 
 
+@cache
+def mark_of(seats):
+    return ",".join(seats.lists[0])
+
+
 class Rules:
-    def new_set(self, places, heard):
-        listed = Seats.of(map(str, places))
-        last = last_set([Holding(each.seats, len(each.log[:-1])) for each in heard])
+    @staticmethod
+    @cache
+    def new_set(places, heard):
+        listed, last = Seats.of(map(str, places)), last_set(heard)
         return listed.after(last) if last else listed
 
     def votes(self, host, place, seats):
@@ -84,8 +90,9 @@ class Rules:
     def elections(self, state):
         """Each set and roster that can win a term."""
         hosts, sets = state.hosts, set(state.sets)
+        held = tuple(Holding(each.seats, len(each.log[:-1])) for each in hosts)
         for places in combinations(range(len(hosts)), 3):
-            sets |= {self.new_set(places, x) for x in (hosts, [hosts[at] for at in places])}
+            sets |= {self.new_set(places, x) for x in (held, tuple(held[at] for at in places))}
         for seats in sets:
             places = sorted(map(int, seats.addresses))
             for roster in *combinations(places, 2), places:
@@ -118,7 +125,7 @@ class Rules:
                 if proposal or len(opened) < 2:
                     continue
                 for at in roster:
-                    after[at] = after[at]._replace(mark=",".join(seats.lists[0]))
+                    after[at] = after[at]._replace(mark=mark_of(seats))
                 for took in subsets(opened):
                     log = (*best.log, entry)
                     grown = (x._replace(log=log) if at in took else x for at, x in enumerate(after))
@@ -147,7 +154,8 @@ def search(rules, size, terms):
     level, count = {(start, False): ()}, 0
     for entry in range(1, terms + 1):
         for (state, _), story in [each for each in level.items() if not each[0][1]]:
-            voters = {at for at, x in enumerate(state.hosts) if rules.votes(x, at, state.last)}
+            marked = (x for x in enumerate(state.hosts) if x[1].mark == mark_of(state.last))
+            voters = {at for at, host in marked if rules.votes(host, at, state.last)}
             for at in (each for each in range(size) if len(voters - {each}) >= 2):
                 hosts = *state.hosts[:at], Host(), *state.hosts[at + 1 :]
                 level[state._replace(hosts=hosts), True] = (*story, f"{at} is emptied")
