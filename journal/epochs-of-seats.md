@@ -13,9 +13,15 @@ Each host chose the seats from its own note, and a start on other hosts went bac
 The guard's note of a moved set now names its line. So the first start of such a job after an upgrade needs all its coordinators.
 
 The simulator's `launches` mode was written after the fix. It runs the real choice and the real nodes, under a model of the launcher, with three seats and no shared folder.
-The model checker was not extended, so rule 12 is argued and simulated, and not proved.
+
+## The model
+
+`tests/simulation/epoch_model.py` searches whole terms, each cut short at any point, in any set that was ever in force or any new list. It loses a commit without epochs, without rule 9, or if a vote outlasts its set.
+Its terms do not overlap, so it says nothing of late messages. [The model of seats](replacing-coordinators.md#the-model) has those, but no epochs.
+
+It showed three ways to lose a commit with one emptied disk. In each, a second ledger never had a leader in the later list, the third was left out, and the earlier list was launched again.
+In one, that second ledger had the later list's mark, and rule 9 now refuses. In the other two, the disks are those of a failed election in the earlier list, which must resume. So a ledger counts as damaged until it has had a leader in its new list.
 
 ## What is left
 
-- Machines that swap addresses after seats have moved can still be refused (case `moved-seats-do-not-follow-machines`).
 - An agent is given only a list, so a stale coordinator at one of those addresses might send it elsewhere. This is from reading, and was not seen.

@@ -1,15 +1,18 @@
-# Hosts of two launches that differ only in `--dir` and the environment train together (open)
+# Hosts of two launches that differ only in `--dir` and the environment trained together
 
 **Found by** a reading of the journal's open ends, which a case then showed.
 
-**How it shows.** One host has `SCALE=1` and the other `SCALE=2`, with the same hosts, port, secret, script and arguments. Both exit 0, with a model that neither job gives.
+**How it showed.** One host had `SCALE=1` and the other `SCALE=2`, with the same hosts, port, secret, script and arguments. Both exited 0, with a model that neither job gives.
 
-**Why it is open.** No fix was built. These were weighed on paper, and each refuses a correct job.
+**Cause.** A launch was known by its script, arguments and shared folder alone.
 
-| Rule | The correct job that it refuses |
-| --- | --- |
-| Compare `--dir` | The manual's, with a folder for each host |
-| Compare the environment, or the variables that the program reads | One that reads its host's scratch path or device there |
-| Have another host compute a first slot too | One whose ranks have data of their own. That is why [audits](../audit.md) are off for such jobs |
+**Fix.** Two jobs with no shared folder need two `--dir`s. So where hosts have neither a name nor a shared folder, and their `--dir` differs, the variables that the program names count as its arguments do.
+A host that differs exits 2 and names the variable. Either sign alone would refuse common jobs: the manual's has a folder for each host, and a cluster gives each host variables of its own.
+Only keyed digests of the values are sent, and the ledger gets none.
 
-The same two commands are also one correct job that weights its hosts differently. Only the user knows which is meant, and `--job-name` or a `--checkpoint-dir` for each says so.
+**What is left** cannot be mended. Launches that differ only in something that a correct job's hosts may differ in, such as a local file, are also one correct job that treats its hosts differently. Only the user knows which is meant, and `--job-name` says so.
+A variable whose name is computed, or stands only in a library or a configuration file, is not compared either.
+
+**Test.** `test_hosts_with_other_folders_and_settings_are_two_jobs`.
+
+**Cost.** A correct job with a `--dir` for each host, no shared folder, and a variable of its own for each host now needs `--job-name`. Such a launch parses the program's own modules once more.
