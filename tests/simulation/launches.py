@@ -62,7 +62,10 @@ class Machine(Host):
         blank = Machine(self.name)
         blank.database_id = random.getrandbits(32)
         blank.back_up()
-        *ledger, rows, self.note, self.mark = random.choice(blank.backups + self.backups[-1:])
+        self.put_back(random.choice(blank.backups + self.backups[-1:]))
+
+    def put_back(self, backup):
+        *ledger, rows, self.note, self.mark = backup
         (self.database_id, self.head), self.rows = ledger, dict(rows)
         self.once_settled = self.remembered = 0
 

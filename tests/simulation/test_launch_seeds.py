@@ -26,11 +26,31 @@ class Heedless(Launcher):
     HEEDS_SIGNS = False
 
 
-@pytest.mark.parametrize("seed", [324, 1523, 1218, 1449])
-def test_a_launch_is_refused_if_a_later_host_or_a_machines_memory_knows_of_more(seed):
+@pytest.mark.parametrize("seed", [324, 1523])
+def test_a_launch_is_refused_if_a_later_host_knows_of_more(seed):
     with pytest.raises(Violation, match="learned another entry"):
         simulate(World(seed), Heedless)
     assert "no sign is left" not in run_seed("launches", seed)
+
+
+def a_disk_is_put_back_beside_a_dropped_ledger(launcher):
+    job = Job(World(0), launcher=launcher)
+    for hosts in "abc", "abd":
+        job.machines["b"].back_up()
+        job.launch(hosts, hosts)
+        assert job.goes_on()
+        job.kill()
+    job.machines["b"].put_back(job.machines["b"].backups[-1])
+    for hosts in "ebc", "bce", "abd":
+        job.launch(hosts, hosts)
+        assert bool(job.goes_on()) == (hosts == "abd")
+        job.kill()
+
+
+def test_a_launch_is_refused_if_a_machines_memory_knows_of_more():
+    a_disk_is_put_back_beside_a_dropped_ledger(Launcher)
+    with pytest.raises(Violation, match="learned another entry"):
+        a_disk_is_put_back_beside_a_dropped_ledger(Heedless)
 
 
 @pytest.mark.parametrize("seed", [1093, 1453])
