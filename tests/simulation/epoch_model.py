@@ -35,6 +35,7 @@ class Host(NamedTuple):
     seats: Seats | None = None
     mark: str = ""
     guard: int = 0  # The company in which it is a voter.
+    served: int = 0  # And that in which it last stored a leader's log.
 
     @property
     def position(self):
@@ -87,29 +88,32 @@ class Rules:
     def is_in_force(self, proposal, opened):
         return sum(str(place) in proposal.addresses for place in opened) >= 2
 
-    def elections(self, state):
+    def may_start(self, host, seats):
+        return Holding(host.seats).start_among(seats) == seats
+
+    def elections(self, state, rosters):
         """Each set and roster that can win a term."""
-        hosts, sets = state.hosts, set(state.sets)
-        held = tuple(Holding(each.seats, len(each.log[:-1])) for each in hosts)
-        for places in combinations(range(len(hosts)), 3):
-            sets |= {self.new_set(places, x) for x in (held, tuple(held[at] for at in places))}
-        for seats in sets:
-            places = sorted(map(int, seats.addresses))
-            for roster in *combinations(places, 2), places:
-                own = [hosts[at] for at in roster]
-                longest = max((each.log[:-1] for each in own), key=len)
-                if any(longest[: len(x.log[:-1])] != x.log[:-1] for x in own) or not longest:
-                    continue
+        hosts = state.hosts
+        for roster in rosters:
+            own, sets = [hosts[at] for at in roster], set(state.sets)
+            longest = max((each.log[:-1] for each in own), key=len)
+            if any(longest[: len(x.log[:-1])] != x.log[:-1] for x in own) or not longest:
+                continue
+            for heard in (hosts, own) if len(own) == 3 else ():
+                held = tuple(Holding(each.seats, len(each.log[:-1])) for each in heard)
+                sets.add(self.new_set(roster, held))
+            needs_votes = len(own) < 3 or not self.have_heritage(own)
+            for seats in (x for x in sets if all(str(at) in x.addresses for at in roster)):
                 votes = sum(self.votes(hosts[at], at, seats) for at in roster)
-                if votes >= 2 or (len(own) == 3 and self.have_heritage(own)):
+                if (votes >= 2 or not needs_votes) and all(self.may_start(x, seats) for x in own):
                     yield seats, roster
 
     def terms(self, state, seats, roster, entry):
         """Each state in which that term may end."""
         best, hosts = adopted(state, roster), list(state.hosts)
-        term = 1 + max(hosts[at].promised for at in roster)
+        term, company = 1 + max(hosts[at].promised for at in roster), present(seats)
         for at in roster:
-            guard = present(seats) * self.votes(hosts[at], at, seats)
+            guard = company * self.votes(hosts[at], at, seats)
             stored = seats if seats.number else hosts[at].seats
             hosts[at] = hosts[at]._replace(promised=term, guard=guard, seats=stored)
         for proposal in proposals(seats, best, len(hosts), entry):
@@ -117,7 +121,7 @@ class Rules:
                 after, sets, log = list(hosts), state.sets | {seats}, state.committed
                 for at in opened:
                     among, mark = None if seats.is_plain else seats, hosts[at].mark
-                    after[at] = Host(best.log, term, term, proposal, among, mark, present(seats))
+                    after[at] = Host(best.log, term, term, proposal, among, mark, company, company)
                 last = seats if len(opened) >= 2 and proposal not in sets else state.last
                 if proposal and proposal not in sets and self.is_in_force(proposal, opened):
                     sets, log, last = sets | {proposal}, best.log, proposal
@@ -132,10 +136,15 @@ class Rules:
                     yield State(tuple(grown), log if len(took) >= 2 else best.log, sets, last)
 
 
+@cache
+def best_of(logs):
+    endings = (Ending(len(log[:-1]), hash(log[:-1]), hash(log)) for log, _ in logs)
+    positions = (Position(term, len(log)) for log, term in logs)
+    return most_advanced(list(zip(positions, endings, strict=True)))
+
+
 def adopted(state, roster):
-    own = [state.hosts[at] for at in roster]
-    logs = [(x.position, Ending(len(x.log[:-1]), hash(x.log[:-1]), hash(x.log))) for x in own]
-    return own[most_advanced(logs)]
+    return state.hosts[roster[best_of(tuple(state.hosts[at][:2] for at in roster))]]
 
 
 def proposals(seats, best, size, line):
@@ -149,26 +158,30 @@ def proposals(seats, best, size, line):
 def search(rules, size, terms):
     """Returns how many states there are. No election from any may lack a commit, and one is won."""
     first = Seats.of("012")
-    served = Host((0, 0), 1, 1, None, None, "0,1,2", present(first))
+    served = Host((0, 0), 1, 1, None, None, "0,1,2", present(first), present(first))
     start = State((served,) * 3 + (Host(),) * (size - 3), served.log, frozenset([first]), first)
+    rosters = [each for count in (2, 3) for each in combinations(range(size), count)]
     level, count = {(start, False): ()}, 0
     for entry in range(1, terms + 1):
         for (state, _), story in [each for each in level.items() if not each[0][1]]:
-            marked = (x for x in enumerate(state.hosts) if x[1].mark == mark_of(state.last))
-            voters = {at for at, host in marked if rules.votes(host, at, state.last)}
+            sound = mark_of(state.last), present(state.last), present(state.last)
+            voters = {
+                at for at, x in enumerate(state.hosts) if (x.mark, x.guard, x.served) == sound
+            }
             for at in (each for each in range(size) if len(voters - {each}) >= 2):
                 hosts = *state.hosts[:at], Host(), *state.hosts[at + 1 :]
                 level[state._replace(hosts=hosts), True] = (*story, f"{at} is emptied")
         reached, count = {}, count + len(level)
         for (state, is_damaged), story in level.items():
-            if not (elections := list(rules.elections(state))) and not is_damaged:
+            done = state.committed
+            short = [x for x in rosters if adopted(state, x).log[: len(done)] != done]
+            for election in rules.elections(state, short):
+                raise Violation(f"a commit is lost by {election} after {story}, in {state}")
+            if not (is_damaged or next(rules.elections(state, rosters), None)):
                 raise Violation(f"no launch goes on after {story}, in {state}")
-            for seats, roster in elections:
-                told = *story, (seats.order, seats.addresses, roster)
-                if adopted(state, roster).log[: len(state.committed)] != state.committed:
-                    raise Violation(f"a commit is lost by {told}, in {state}")
-                for after in rules.terms(state, seats, roster, entry) if entry < terms else ():
-                    reached.setdefault((after, is_damaged), told)
+            for seats, roster in rules.elections(state, rosters) if entry < terms else ():
+                for after in rules.terms(state, seats, roster, entry):
+                    reached[after, is_damaged] = *story, (seats.order, seats.addresses, roster)
         level = reached
     return count
 

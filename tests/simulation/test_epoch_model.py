@@ -16,6 +16,9 @@ class NoEpochs(Rules):
     def new_set(self, places, heard):
         return Seats.of(map(str, places))
 
+    def may_start(self, host, seats):
+        return True
+
 
 class NoHeritage(Rules):
     def have_heritage(self, hosts):

@@ -22,9 +22,7 @@ from samestep.storage.tenancy import is_in_use
 
 _WATCH_EVERY_S = 1.0
 _MAY_GO_ON = "stopped", "failed", "interrupted"
-_LAST_SEEN = (
-    "that is what this host last saw. Other hosts may have resumed the job since"
-)
+_LAST_SEEN = "that is what this host last saw. Other hosts may have resumed the job since"
 
 
 def status(
