@@ -12,4 +12,4 @@
 
 **Test.** `test_a_host_with_a_seat_that_has_just_missed_a_stop_exits_with_its_code`.
 
-**Cost.** None.
+**Cost.** A host that sat the last run out, and is launched within three time-outs of its stop, exits 75 if no other comes within six.

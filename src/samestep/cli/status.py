@@ -21,8 +21,6 @@ from samestep.storage.run_files import RunFiles
 from samestep.storage.tenancy import is_in_use
 
 _WATCH_EVERY_S = 1.0
-_MAY_GO_ON = "stopped", "failed", "interrupted"
-_LAST_SEEN = "that is what this host last saw. Other hosts may have resumed the job since"
 
 
 def status(
@@ -40,26 +38,37 @@ def status(
             return _watch(followed, timeout, json=json)
     try:
         print_status(found := _status_of(target, timeout), json=json)
-        if (home := target.folder) and found.state in _MAY_GO_ON and _is_sitting_out(home):
-            print(f"samestep: {_LAST_SEEN}", file=sys.stderr)
+        if target.folder and (doubt := _doubt(target.folder, found)):
+            print(f"samestep: {doubt}", file=sys.stderr)
     except NoLeader as error:
         if json:
             print_status(error, json=True)
         raise
 
 
-def _is_sitting_out(home: RunFiles) -> bool:
-    return home.has_fellows and not (home.live or home.shared())
-
-
 def _status_of(target: Target, timeout_s: float) -> Status:
-    """A folder that does not reach the job can still show that its coordinators are at work."""
-    status, folder = target.status(timeout_s), target.folder
-    if status.state == "interrupted" and folder and not folder.original():
-        shared = folder.shared()
-        if shared and f"{FolderClaim(shared).owner():016x}" == status.job and is_in_use(shared):
-            status.state = "running"
+    """A shared folder does not reach the job, but can show that its coordinators are at work."""
+    status, home = target.status(timeout_s), target.folder
+    is_copy = status.state == "interrupted" and not status.coordinators
+    if home and is_copy and home.shared() == home.location and _is_held(home, status):
+        status.state = "running"
     return status
+
+
+def _is_held(home: RunFiles, status: Status) -> bool:
+    if (shared := home.shared()) is None or home.original():
+        return False
+    return f"{FolderClaim(shared).owner():016x}" == status.job and is_in_use(shared)
+
+
+def _doubt(home: RunFiles, status: Status) -> str:
+    """Why a host that takes no part in the job may not know its state."""
+    if not status.over or status.state == "finished" or not home.has_fellows:
+        return ""
+    if not (home.live or home.shared()):
+        return "that is what this host last saw. Other hosts may have resumed the job since"
+    is_running = status.state == "interrupted" and _is_held(home, status)
+    return "the job is running without this host" if is_running else ""
 
 
 def print_status(news: Status | NoLeader, *, json: bool) -> None:
