@@ -155,13 +155,24 @@ def proposals(seats, best, size, line):
     return [None, *(seats.replacing(old, new, **origin) for old in seats.addresses for new in free)]
 
 
+def starts(size):
+    """A job on its first three hosts, and the same after one seat has moved."""
+
+    def serving(seats, term):
+        stored, company = None if seats.is_plain else seats, present(seats)
+        return Host((0, 0), term, term, None, stored, mark_of(seats), company, company)
+
+    first = Seats.of("012")
+    moved = first.replacing("2", "3", line=99, length=2)
+    old, new, rest = serving(first, 1), serving(moved, 3), (Host(),) * (size - 4)
+    yield State((old, old, old, Host(), *rest), old.log, frozenset([first]), first)
+    yield State((new, new, old, new, *rest), old.log, frozenset([first, moved]), moved)
+
+
 def search(rules, size, terms):
     """Returns how many states there are. No election from any may lack a commit, and one is won."""
-    first = Seats.of("012")
-    served = Host((0, 0), 1, 1, None, None, "0,1,2", present(first), present(first))
-    start = State((served,) * 3 + (Host(),) * (size - 3), served.log, frozenset([first]), first)
     rosters = [each for count in (2, 3) for each in combinations(range(size), count)]
-    level, count = {(start, False): ()}, 0
+    level, count = {(each, False): () for each in starts(size)}, 0
     for entry in range(1, terms + 1):
         for (state, _), story in [each for each in level.items() if not each[0][1]]:
             sound = mark_of(state.last), present(state.last), present(state.last)
