@@ -10,4 +10,4 @@
 
 **Test.** `test_a_set_with_too_few_machines_gives_way_to_those_that_cannot_reach_it`, in `tests/faults/test_pool_folders.py`. It failed before the fix.
 
-**Cost.** One machine with a bad network can depose a pool that waits, which then replays from its checkpoint. That machine's patience doubles each time.
+**Cost.** A pool that is deposed replays from its checkpoint. As first built, [one machine was enough for that](cut-off-machine-deposes-sound-pool.md).

@@ -2,6 +2,7 @@
 
 from itertools import count
 
+import msgspec
 import pytest
 
 from samestep.core import entries
@@ -63,3 +64,27 @@ def test_a_resume_that_a_machine_has_acted_on_is_not_taken_back(tmp_path):
     with pytest.raises(UsageError, match="has begun its next run"):
         pool_sets.take_back_resume(tmp_path)
     assert pool_sets.last_halt(tmp_path) == (halt, True)
+
+
+def test_a_short_set_gives_way_only_to_stranded_machines_that_could_train(tmp_path, monkeypatch):
+    monkeypatch.setattr(set_watch.time, "monotonic", count().__next__)
+    short = msgspec.structs.replace(sign(1), is_short=True)
+    assert pool_sets.form(tmp_path, short)
+    first, second, dead, third = (set_watch.Watch(tmp_path, 4, least=3) for _ in range(4))
+
+    def gives_way(*watches):
+        for _ in range(30):
+            for watch in watches:
+                pool_sets.show(tmp_path, short)
+                watch.look(is_stranded=True)
+        return any(watch.is_vacant for watch in watches)
+
+    assert not gives_way(first, dead)
+    assert not gives_way(first, second)
+    assert gives_way(first, second, third)
+    first.look()  # As it does once it has ended its part in the set.
+    assert first.is_vacant
+    first.look(is_led=True)
+    assert len(pool_sets.stranded(tmp_path)) == 3
+    assert pool_sets.form(tmp_path, sign(2))
+    assert not pool_sets.stranded(tmp_path)

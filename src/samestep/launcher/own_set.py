@@ -51,7 +51,9 @@ _SET_IS_GONE = RunResult(Exit.UNAVAILABLE, "the pool's coordinators are gone")
 
 def serve_pool(commands: Commands, shared: Location, *, seats: int, port: int) -> RunResult:
     """Returns when the job is over for this machine. `commands` lack the coordinators."""
-    home, watch = PoolHome(commands.folder), Watch(shared, commands.options.machine_timeout)
+    least = commands.options.policy(commands.machines).min_machines or 1
+    watch = Watch(shared, commands.options.machine_timeout, least=least)
+    home = PoolHome(commands.folder)
     if home.ledgers() and pool_sets.own_set(home.path)[0] is None:
         raise UsageError(f"{home.path} has the ledger of a job that is no pool: give another --dir")
     home.attend()
@@ -225,8 +227,7 @@ class _Machine(OneMachine):
 
     def _note(self, status: Status) -> None:
         super()._note(status)
-        least = self.commands.options.policy(self.commands.machines).min_machines or 1
-        self._is_short = len(status.agents) < least
+        self._is_short = len(status.agents) < self._watch.least
 
     async def keep_seats(self) -> None:
         await asyncio.gather(super().keep_seats(), self._keep_sign())

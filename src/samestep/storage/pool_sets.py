@@ -5,6 +5,7 @@
     history/setN.formed    from now on that copy is the history
     samestep.set-N         where the set is, rewritten for as long as it has a leader
     samestep.knock-X       a machine that is to join, which it does once the set's file repeats X
+    samestep.stranded-X    rewritten by a machine while it calls a set with too few machines in vain
     samestep.probe         written by machines that see no such change, to rule out the folder
     samestep.resume-H      the halt with the digest H is not to keep the pool down
 
@@ -35,6 +36,7 @@ from samestep.system.atomic import write_durably
 from samestep.system.paths import Location
 
 _OWN, _KNOCK, _RESUME = "samestep.set", "samestep.knock-", "samestep.resume-"
+_STRANDED = "samestep.stranded-"
 
 
 class Sign(msgspec.Struct, frozen=True):
@@ -105,14 +107,37 @@ def knock(folder: Location, name: str) -> None:
 
 
 def knocks(folder: Location) -> tuple[str, ...]:
+    return _names(folder, _KNOCK)
+
+
+def _names(folder: Location, prefix: str) -> tuple[str, ...]:
     with trying_to(f"read {folder}"):
         names = (file.name for file in folder.iterdir())
-        return tuple(name.removeprefix(_KNOCK) for name in names if name.startswith(_KNOCK))
+        return tuple(name.removeprefix(prefix) for name in names if name.startswith(prefix))
 
 
 def remove_knock(folder: Location, name: str) -> None:
     with trying_to(f"write to {folder}"):
         (folder / f"{_KNOCK}{name}").unlink(missing_ok=True)
+
+
+def show_stranded(folder: Location, name: str) -> None:
+    with trying_to(f"write to {folder}"):
+        write_durably(folder / f"{_STRANDED}{name}", secrets.token_hex(8).encode())
+
+
+def stranded(folder: Location) -> dict[str, bytes]:
+    """What each machine has last shown. Only a change of that proves that it is still there."""
+    beats = {}
+    for name in filter(str.isalnum, _names(folder, _STRANDED)):  # The others are drafts.
+        with trying_to(f"read {folder}"), suppress(FileNotFoundError):
+            beats[name] = (folder / f"{_STRANDED}{name}").read_bytes()
+    return beats
+
+
+def remove_stranded(folder: Location, name: str) -> None:
+    with trying_to(f"write to {folder}"):
+        (folder / f"{_STRANDED}{name}").unlink(missing_ok=True)
 
 
 def form(folder: Location, sign: Sign) -> bool:
@@ -141,6 +166,8 @@ def form(folder: Location, sign: Sign) -> bool:
         (folder / f"{_OWN}-{sign.number - 2}").unlink(missing_ok=True)
         for name in knocks(folder):  # Machines that are still there knock again.
             remove_knock(folder, name)
+        for name in _names(folder, _STRANDED):
+            remove_stranded(folder, name)
         return True
     return False
 
