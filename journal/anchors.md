@@ -34,4 +34,4 @@ An object store has no anchor, since it cannot be unmounted.
 - An outage that begins and ends between the two checks of one listing gives one empty listing.
 - A process that starts during an outage has no anchor. An agent then writes nothing until it has found the run's token, and the leader looks for that token before it saves the history.
 - A listing of the history takes a missing folder for an empty one.
-- The folder's lock is an open file, which is not compared with the folder's after a new mount.
+- The folder's lock is an open file. It is taken anew if that file has died with its mount, but not if someone has deleted it.

@@ -25,7 +25,6 @@ and counts each call that may get it as a way to the loop. It gives up only if a
 | --- | --- |
 | The last state in `join`, and a second start at the loop | [The earlier entry](first-and-last-state-in-join.md) called that exact, which was a wrong guess. A correct preamble that appends to a log, or fills a cache if there is none, would keep what it made of the last weights. Every finished job would start twice. And it misses a finished job that replays, as with a list of losses or a new argument |
 | Restore in place where the skip is seen | `params = state["params"]` above the guard would export the first weights, with exit 0 |
-| Keep a copy of each file that is written over, and put it back | Ranks race on one file, a kill leaves it wrong, and Rust renames without libc. It cannot take back an upload |
 | Refuse a write before the loop | The manual opens its log there |
 | Record in the ledger where the loop was | A guard is often added by an edit, and jobs of 0.4.0 have no record |
 
@@ -39,7 +38,7 @@ ask the server about that very upload. The same goes for a choice that only runn
 A better reader of source would move that border, but cannot remove it. With steps left, such a job exits 2, and deletes no checkpoint, so `load_state` gives the export back.
 `test_an_export_above_the_choice_is_refused_only_afterwards` has both programs.
 
-With no step left, the second start writes the export again. [What that leaves](bugs/skipped-loop-has-one-state.md) is open.
+A file, unlike an upload, can be [put back](bugs/hidden-skip-overwrites-export.md). With no step left, the second start writes the export again, and [a little is left open](bugs/skipped-loop-has-one-state.md).
 
 ## A fork has its parent's first checkpoint
 

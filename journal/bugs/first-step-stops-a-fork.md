@@ -13,4 +13,7 @@
 
 **What is left.** A fork with no step left exits 1 if the program skips its loop and carries data. Only the loop restores that, and the fork has no step to go back to. It is an expected failure.
 
+**An attempt that failed.** The state and the carried data were restored in place, where the skip is seen. The code below the guard was then right.
+But `if job.first_step >= 12: print(...)` above it had the first weights and an empty list, and the fork exited 0. So it was not kept, and the error now says not to skip the loop.
+
 **Test.** `tests/interface/test_first_step_in_forks.py`.

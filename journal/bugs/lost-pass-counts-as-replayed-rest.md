@@ -18,4 +18,16 @@ So it spoils two results that are right now, and was not kept.
 The third row could be mended by a debt in the ledger, which sends each resume back until one replay has reached the cursor. That was not built, since the fourth cannot be mended.
 Once a lost pass is made up, a program that exports by turns needs the later passes of the other ranks again, and one that appends must not have them. The job cannot tell the two apart.
 
+**No fix is possible.** Take a program whose rank 0, under one `if not step.replayed`, writes `model-N`, writes `latest` and appends to a log, at steps 9 and 19. Pass 9 is lost, pass 19 ends, and both are replayed.
+
+| The flag at 9 | At 19 | What is wrong |
+| --- | --- | --- |
+| True | Either | `model-9` is missing |
+| False | True | `latest` is step 9's |
+| False | False | The log has step 19 twice |
+
+So no values of the flag are right, however they are chosen. The first row is the only one in which the replay spoils nothing, and the job's log has named that pass.
+
+**Test.** `tests/open/test_saved_gaps.py`, as an expected failure.
+
 What must not be lost goes through `job.on_metrics` or `job.checkpoint`.

@@ -6,4 +6,8 @@
 
 **Cause.** No hook sees what another program writes.
 
-**Why it is open.** A file that changes while a subprocess runs could count as its work. But an operator's edit during a long subprocess, such as an evaluation that reads the same file, would then pass, and a refusal would become a wrong result. That was not built. The same command resumes the job.
+**An attempt that failed.** An input that changed while a subprocess ran was counted as the program's own work. The reproduction then held.
+But an operator's edit of a rate during a two-second subprocess passed too: after one kill, the job ended with 25 for 20, and exited 0. So the refusal stays. The same command resumes the job.
+Preloading the hook for `open` into subprocesses could tell the two apart. That was not built.
+
+**Test.** `tests/open/test_saved_gaps.py`, as an expected failure.

@@ -12,4 +12,4 @@
 
 **Test.** `test_a_handler_of_sigterm_does_not_cut_the_export` in `tests/faults/test_pool_exports.py`.
 
-**Cost.** Such an exit runs `finally` blocks, but no `atexit` functions. A handler that is first set after the loop, or that calls `os._exit`, is not covered.
+**Cost.** Such an exit runs `finally` blocks, but no `atexit` functions. A handler that is first set after the loop, or that calls `os._exit`, was [covered later](late-sigterm-handler-finishes-job.md).

@@ -1,14 +1,17 @@
-# A program that skips a finished job's loop cannot have both the first state and the last
+# A program that skips a finished job's loop cannot have both the first state and the last (fixed in part)
 
-**Open.** It was found by reasoning about [the second start](../skipping-the-loop.md).
+**Found by** reasoning about [the second start](../skipping-the-loop.md).
 
-**How it shows.** The job exits 0. The worker says that it starts again with the last state.
+**How it showed.** A program copied the weights after `join`, skipped its loop, and exported the difference. A rerun wrote zeros, and exited 0.
 
-| The program | Gets |
-| --- | --- |
-| Copies the weights after `join`, skips its loop, and exports the difference | Zeros, as in 0.4.0 |
-| Exports before its skip can be seen, and appends, or writes only if there is no file | The first weights, since the second start does not replace them. This was not run |
+**Cause.** The second start has the last state from `join` on. Nothing says which of the lines above a guard are meant for the first.
 
-**Cause.** Nothing says which of the lines above a guard are meant for the first state. Going through the loop says it, and costs nothing when no step is left.
+**Fix.** A checkpoint has samples of the variables that were made before the loop. The first start notes which of them are the same at the skip. If the last state makes one of those otherwise, and the program goes on to do more than print it, the job exits 2 and names it. The export stays.
+The first state cannot simply be kept until the skip, since `if done: export()` above it needs the last.
 
-**Test.** `tests/interface/test_no_step_left.py` has the first, as an expected failure.
+**Test.** `test_a_program_that_skips_its_loop_and_needs_both_states_keeps_its_export` in `tests/interface/test_no_step_left.py`.
+
+**Cost.** Such a program must go through its loop.
+
+**What is left.** The comparison is made only where the source shows the skip. And an export above the skip that appends, or writes only if there is no file, keeps the first weights. That is an expected failure in `tests/open/test_saved_gaps.py`.
+No fix is possible for it: `if not exists(name): save(name)` above a guard is the same code whether the file is meant to hold the first weights or the last.

@@ -6,6 +6,6 @@
 
 **Cause.** The copy was made inside `step.result`, before the step function had unwound.
 
-**Fix.** An agent that is to close a step first drops the runs that have not returned. A copy for a new worker can still be made inside a step function.
+**Fix.** An agent that is to close a step first drops the runs that have not returned. A copy for a new worker can still be made inside a step function, [which ends in exit 4](../leads-on-saved-state.md).
 
 **Test.** `test_a_stop_that_lacks_a_machine_saves_no_state_that_the_step_function_has_shifted`, and the reproduction.

@@ -42,3 +42,14 @@ def test_a_launch_with_other_arguments_stops_at_any_earlier_step(shell):
     if (code := second.process.wait()) != 75:
         assert code == 2 and "the ledger has no state of step 3" in second.err
     expect(code == 75)
+
+
+@open_bug("own-export-taken-for-edit-rest")
+def test_a_kill_is_survived_after_a_subprocess_has_rewritten_an_input(shell):
+    loop = "n == 3 and os.system('echo 3 > latest.txt'); n == 6 and die_once()"
+    write(shell, before="open('latest.txt').read()", loop=loop)
+    (shell.folder / "latest.txt").write_text("none")
+    job = shell.start("run", "--dir", "run", "--coordinators", 1, "--workers", 1, "train.py")
+    if code := job.process.wait():
+        assert code == 2 and "latest.txt has changed" in job.err
+    expect(code == 0)

@@ -12,7 +12,8 @@ pytestmark = pytest.mark.slow
 
 JOB = """
 import os, pathlib, sys, time
-chosen = os.environ["RANK"] == sys.argv[1]
+rank = os.environb[b"RANK"].decode()  # Unwatched, so that only a kill starts a worker again.
+chosen = rank == sys.argv[1]
 if chosen:
     os.environ["SCALE"] = "3"
 import library
@@ -26,7 +27,7 @@ def function(part):
 state = {"x": 0.0, "steps": 0}
 data = samestep.Manifest.from_counts([240])
 with samestep.join(data, seed=1, global_batch=4, slots=4, state=state) as job:
-    print("started as", os.environ["RANK"], "under", os.getppid())
+    print("started as", rank, "under", os.getppid())
     for step, total in job.map_reduce(function):
         state["x"] += total["x"]
         state["steps"] += 1

@@ -45,7 +45,8 @@ def end_program(error: BaseException | None) -> None:
 def go_back_a_step() -> NoReturn:
     """None of the program's code runs any more, since a `finally` may save the state too."""
     session().tell(PassFailed())
-    _fail(Crashing(NEEDS_A_STEP, None))
+    remedy = "A fork cannot at its first step, so do not skip the loop"
+    _fail(Crashing(f"{NEEDS_A_STEP}. {remedy}", None))
 
 
 def be_replaced(why: str) -> NoReturn:
