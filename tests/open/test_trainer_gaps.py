@@ -11,11 +11,3 @@ def test_what_only_rank_0_logs_in_compute_loss_does_not_depend_on_the_workers(sh
     expected = meddling.start_stock(shell, "rank_0_logs")
     meddling.run(shell, "rank_0_logs", "--workers", 2)
     expect(meddling.outcome(shell.folder) == expected())
-
-
-@open_bug("trainer-older-log-entries-edit-lost")
-def test_a_change_to_an_earlier_entry_of_the_log_survives_a_resume(shell):
-    expected = meddling.start_stock(shell, "annotates")
-    meddling.run(shell, "annotates", "--until", 5, code=75)
-    meddling.run(shell, "annotates")
-    expect(meddling.outcome(shell.folder) == expected())

@@ -7,6 +7,8 @@ gradient by it rounds nothing.
 import copy
 import ctypes
 import hashlib
+import os
+import signal
 import sys
 
 import numpy as np
@@ -241,6 +243,50 @@ class ReplacesItsOptimizer(Program):
             self.state["optimizer"] = self.optimizer = optim.AdamW(self.model.parameters(), 1e-4)
 
 
+class Holder:
+    def __init__(self, inner):
+        self.inner = inner
+
+    def zero_grad(self):
+        self.inner.zero_grad()
+
+    def state_dict(self):
+        return self.inner.state_dict()
+
+    def load_state_dict(self, saved):
+        self.inner.load_state_dict(saved)
+
+
+class ReplacesAHeldOptimizer(Program):
+    def __init__(self):
+        super().__init__()
+        self.state["optimizer"] = Holder(self.optimizer)
+
+    def after_update(self, number):
+        if number in (2, 6):
+            self.state["optimizer"].inner = self.optimizer = self.make_optimizer()
+
+
+class Wrapper(Holder, optim.Optimizer):
+    """It passes everything on, as Accelerate's does."""
+
+    state = property(lambda self: self.inner.state)
+    param_groups = property(lambda self: self.inner.param_groups)
+    defaults = property(lambda self: self.inner.defaults)
+
+    def step(self):
+        self.inner.step()
+
+
+class ReplacesAWrappedOptimizer(Program):
+    def make_optimizer(self):
+        return Wrapper(super().make_optimizer())
+
+    def after_update(self, number):
+        if number in (2, 6):
+            self.optimizer.inner = super().make_optimizer()
+
+
 class ReplacesItsModel(Program):
     clip = 0.1
 
@@ -332,6 +378,9 @@ def plain(program):
 
 def with_samestep(program, loop):
     def loss(part):
+        if part.step == 6 and os.path.exists("kill"):
+            os.remove("kill")
+            signal.raise_signal(signal.SIGKILL)
         return program.loss(program.x[part.ids])
 
     with samestep.join(DATA, state=program.state, **SETTINGS) as job:

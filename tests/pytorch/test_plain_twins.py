@@ -34,6 +34,8 @@ has_grad_dtype = pytest.mark.skipif(not hasattr(torch.Tensor, "grad_dtype"), rea
         pytest.param("WiderGradients", marks=has_grad_dtype),
         "PrunesTwice",
         "ReplacesItsOptimizer",
+        "ReplacesAHeldOptimizer",
+        "ReplacesAWrappedOptimizer",
         "ReplacesItsModel",
         "LooksUpTheOptimizersState",
         "PrunesAfterAnEvaluation",
@@ -52,7 +54,7 @@ def test_a_program_ends_as_in_plain_pytorch(shell, name):
 
     assert results(run("backward")) == {wanted}
     run("train", "--until", 5, code=75)
-    assert results(run("train")) == {wanted}
+    assert resumed_with_a_kill(shell, "train", name) == {wanted}
 
 
 @pytest.mark.parametrize(
@@ -68,9 +70,8 @@ def test_a_program_ends_as_in_plain_pytorch(shell, name):
 )
 def test_a_resumed_sharded_program_ends_as_in_plain_pytorch(shell, name):
     [wanted] = results(shell.run(JOB, "plain", name, program=[sys.executable]))
-    run = "run", "--dir", "run", "--workers", 2
-    shell.run(*run, "--until", 5, JOB, "shard", name, code=75)
-    assert results(shell.run(*run, JOB, "shard", name)) == {wanted}
+    shell.run("run", "--dir", "shard", "--workers", 2, "--until", 5, JOB, "shard", name, code=75)
+    assert resumed_with_a_kill(shell, "shard", name) == {wanted}
 
 
 def test_load_sharded_gives_a_transposed_weights_moments_in_its_own_axes(shell, tmp_path):
@@ -79,6 +80,14 @@ def test_load_sharded_gives_a_transposed_weights_moments_in_its_own_axes(shell, 
     wanted = samestep.load_state(tmp_path / "backward")["optimizer"]["state"][2]["exp_avg"]
     found = samestep.load_sharded(tmp_path / "shard")["2.weight"]["exp_avg"]
     assert (found == wanted.numpy()).all()
+
+
+def resumed_with_a_kill(shell, loop, name):
+    """The results on one more worker than before."""
+    (request := shell.folder / "kill").touch()
+    command = shell.run("run", "--dir", loop, "--workers", 3, JOB, loop, name)
+    assert not request.exists()
+    return results(command)
 
 
 def results(command):

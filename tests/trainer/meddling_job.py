@@ -87,7 +87,8 @@ class Meddles(transformers.TrainerCallback):
         if "test_set" in WAYS and state.is_world_process_zero and "eval_loss" in metrics:
             trainer.evaluate(metric_key_prefix="test")
         if "annotates" in WAYS:
-            state.log_history[0][f"seen_{state.global_step}"] = 1
+            state.log_history[0].setdefault("seen", []).append(state.global_step)
+            state.log_history[2]["is_latest"] = state.global_step == 2
         if "files" in WAYS and state.is_world_process_zero:
             folder = Path(f"out/checkpoint-{state.global_step}")
             folder.mkdir(exist_ok=True)
@@ -103,6 +104,21 @@ class ChangesTokenizer(transformers.TrainerCallback):
     def on_epoch_end(self, args, state, control, **given):
         if state.global_step == 2:
             given["processing_class"].model_max_length = 4
+
+
+class AddsTokens(transformers.TrainerCallback):
+    def on_epoch_end(self, args, state, control, processing_class, **_):
+        if state.global_step == 2:
+            processing_class.add_tokens(["z", tokenizers.AddedToken("a", lstrip=True)])
+            processing_class.add_special_tokens(
+                {"eos_token": "</s>", "extra_special_tokens": ["!"]}
+            )
+        if state.global_step == 3:
+            processing_class.pad_token = "z"
+
+    def on_train_end(self, *_, **__):
+        result["tokens"] = {at: repr(x) for at, x in tokenizer.added_tokens_decoder.items()}
+        result["special"] = tokenizer.special_tokens_map, tokenizer.all_special_tokens
 
 
 class HandsOver(transformers.TrainerCallback):
@@ -209,6 +225,7 @@ BEST = {"metric_for_best_model": "loss", "save_total_limit": 2}
 SETTINGS = {
     "best": BEST | {"load_best_model_at_end": True},
     "best_by_epoch": BEST | {"eval_strategy": "epoch", "save_steps": 1},
+    "balance": {"max_steps": 16, "eval_strategy": "no"},
     "rare_saves": {"save_steps": 4},
     "unlabelled": {"optim": "adamw_torch", "learning_rate": 0.1},
     "fast": {"learning_rate": 3.0},
@@ -224,6 +241,7 @@ SETTINGS = {
 CALLBACKS = {
     "table": ChangesTable,
     "tokenizer": ChangesTokenizer,
+    "vocabulary": AddsTokens,
     "logs": Logs,
     "history": KeepsHistory,
     "baseline": Baseline,
@@ -257,7 +275,7 @@ trainer = (WithOwnLoop if "own_loop" in WAYS else Trainer)(
     processing_class=tokenizer,
     compute_metrics=scores if WAYS & {"wide", "recall", "boxes", "report"} else None,
     callbacks=[Meddles, *(each for way, each in CALLBACKS.items() if way in WAYS)],
-    **{} if "stock" in WAYS else {"slots": 4},
+    **{} if "stock" in WAYS else {"slots": 4, "balance": "balance" in WAYS},
 )
 trainer.train()
 result |= {"history": trainer.state.log_history[:], "best": trainer.state.best_model_checkpoint}

@@ -56,19 +56,14 @@ def start_stock(shell, ways):
         "by_records logs own_logs own_loop stream saved_baseline",
         "own_mean wide recall report test_set best_by_epoch persistent",
         "loaders tokenizer new_count",
+        "history",
+        "annotates vocabulary",
     ],
 )
 def test_a_job_that_resumes_on_fewer_workers_ends_as_the_stock_trainer_does(shell, ways):
     expected = start_stock(shell, ways)
     run(shell, ways, "--workers", 2, "--until", 5, code=75)
     assert "replaying step 0" not in run(shell, ways).err
-    assert outcome(shell.folder) == expected()
-
-
-def test_the_log_is_one_plain_list_through_a_resume(shell):
-    expected = start_stock(shell, "history")
-    run(shell, "history", "--until", 5, code=75)
-    run(shell, "history")
     assert outcome(shell.folder) == expected()
 
 
@@ -88,6 +83,18 @@ def test_a_kill_during_a_save_leaves_no_folder_missing_and_no_draft(shell, ways)
     assert not list(shell.folder.glob("kill-*"))
     assert outcome(shell.folder) == expected()
     for step in 4, 8:
+        theirs = weights(shell.folder / f"stock/out/checkpoint-{step}")
+        assert weights(shell.folder / f"out/checkpoint-{step}") == pytest.approx(theirs, abs=1e-5)
+
+
+@pytest.mark.parametrize("crew", ["--workers", "--machines"])
+def test_with_balance_no_save_is_left_out_while_rank_0_restarts(shell, crew):
+    expected = start_stock(shell, "balance")
+    (shell.folder / "kill-8").touch()
+    run(shell, "balance", crew, 3)
+    assert not list(shell.folder.glob("kill-*"))
+    assert outcome(shell.folder) == expected()
+    for step in range(8, 17, 2):
         theirs = weights(shell.folder / f"stock/out/checkpoint-{step}")
         assert weights(shell.folder / f"out/checkpoint-{step}") == pytest.approx(theirs, abs=1e-5)
 

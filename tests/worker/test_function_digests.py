@@ -145,3 +145,20 @@ def test_a_setting_of_a_librarys_layer_counts(form):
     layer = form.format("nn.LeakyReLU(own)").replace("nn.", "__import__('torch').nn.")
     assert len(digests(f"lambda part, x={layer.replace('own', '1')}: x(part)")) == 1
     assert len(digests(f"lambda part, x={layer}: x(part)")) == 2
+
+
+@pytest.mark.parametrize(
+    "form",
+    [
+        "__import__('textwrap').TextWrapper(10 + own)",
+        "__import__('fractions').Fraction(own, 3)",
+        "__import__('string').Template(str(own))",
+    ],
+)
+def test_a_plain_or_private_attribute_of_a_librarys_object_counts(form):
+    assert len(digests(f"lambda part, x={form.replace('own', '1')}: len(x)")) == 1
+    assert len(digests(f"lambda part, x={form}: len(x)")) == 2
+
+
+def test_the_numbers_of_a_logger_do_not_count():
+    assert len(digests("lambda part, x=__import__('logging').Logger('a', own): x.info(1)")) == 1

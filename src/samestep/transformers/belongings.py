@@ -20,6 +20,7 @@ from samestep.state.outside.kinds import has_state_dict, is_a, is_own_code, is_s
 from samestep.state.tree import is_array
 from samestep.transformers.callbacks import own_methods
 from samestep.transformers.progress import OF_STATE, Progress
+from samestep.transformers.vocabulary import Vocabulary
 from samestep.worker.function_digests import walk_from
 
 # `Progress` restores these, or they depend on the rank.
@@ -47,6 +48,9 @@ class Belongings:
         roots |= {"train_dataset": loader.dataset, "eval_dataset": trainer.eval_dataset}
         self._owners = dict(_of_libraries(roots, trainer))
         self._tokenizers = tokenizers_of(trainer, loader)
+        self._vocabularies = {
+            f"tokenizer{at or ''}.tokens": Vocabulary(x) for at, x in enumerate(self._tokenizers)
+        }
         self._first_callbacks = list(trainer.callback_handler.callbacks)
         self._is_new = True
         self.mirrors = SimpleNamespace(**{name: {} for name, _, _ in self._tables()})
@@ -62,6 +66,7 @@ class Belongings:
         callbacks = self._trainer.callback_handler.callbacks
         self._mirrors[_CALLBACKS][:] = [places.get(id(each), each) for each in callbacks]
         self._mirrors[_HISTORY] = self._history.carried
+        self._mirrors.update({name: each.changed() for name, each in self._vocabularies.items()})
 
     def put_back(self) -> None:
         """Call once the loop has begun, before the program's code. Only the first call acts."""
@@ -73,6 +78,9 @@ class Belongings:
         self._trainer.callback_handler.callbacks[:] = [
             self._first_callbacks[x] if type(x) is int else x for x in self._mirrors[_CALLBACKS]
         ]
+        for name, each in self._vocabularies.items():
+            if (tokens := self._mirrors[name]) is not None:
+                each.restore(tokens)
         self._history.carried = lines = self._mirrors[_HISTORY]
         if lines is not None:
             self._trainer.state.log_history[:] = map(json.loads, lines)

@@ -43,6 +43,12 @@ class Exports:
             elif not (self._folder(step) / _STATE).exists():
                 self._lent = self._write(step)
 
+    def begin_pass(self, *, is_replay: bool) -> None:
+        """The folder that a replay's last pass has written stays, even if this rank had no slot."""
+        if is_replay:
+            self.take_back()
+        self._lent = []
+
     def end_pass(self) -> bool:
         """Returns whether the weights have changed since its save, which only a replay can redo."""
         saved, self._saved_weights = self._saved_weights, None

@@ -11,8 +11,8 @@ from typing import Any
 
 from accelerate.data_loader import DataLoaderDispatcher
 from accelerate.state import PartialState
+from transformers import TrainingArguments
 
-from samestep.transformers import barriers
 from samestep.worker.start.program import Program
 
 # Accelerate takes any of these as a sign that it has peers.
@@ -40,10 +40,16 @@ def keep_accelerate_alone() -> None:
 
     PartialState.__init__ = alone
     _read_streams_on_every_rank()
-    barriers.install()
+    TrainingArguments.main_process_first = _main_process_first
     if PartialState._shared_state:  # The program made its arguments first.
         PartialState().process_index = int(os.environ.get("RANK", 0))
         PartialState().local_process_index = int(os.environ.get("LOCAL_RANK", 0))
+
+
+def _main_process_first(_: Any, local: bool = True, desc: str = "work") -> Any:
+    """The stock one does nothing in a lone process. See `worker.start.barriers` for these."""
+    state = PartialState()
+    return state.local_main_process_first() if local else state.main_process_first()
 
 
 def _read_streams_on_every_rank() -> None:

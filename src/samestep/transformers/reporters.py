@@ -17,6 +17,7 @@ from transformers.integrations import TensorBoardCallback, WandbCallback
 
 from samestep.core.entries import MAX_METRICS
 from samestep.torch.sums import GRAD_NORM, LOSS
+from samestep.transformers.history import History
 from samestep.worker.job import Job
 from samestep.worker.step import Step
 
@@ -27,8 +28,8 @@ _LONGEST_NAME = 100
 class Reporters:
     """It stands in for them among the trainer's callbacks, from now until `give_back`."""
 
-    def __init__(self, trainer: Any) -> None:
-        self._trainer, self._handler = trainer, trainer.callback_handler
+    def __init__(self, trainer: Any, history: History) -> None:
+        self._trainer, self._handler, self._history = trainer, trainer.callback_handler, history
         callbacks = self._handler.callbacks
         self._loggers = list(filter(is_logger, callbacks))
         self._bars = [each for each in callbacks if isinstance(each, ProgressCallback)]
@@ -62,9 +63,11 @@ class Reporters:
     def send_again(self, last: int) -> None:
         """Sends the logs up to that `global_step` which this process has not sent."""
         first, self._sent = self._sent + 1, max(last, self._sent)
+        if first > last:
+            return
         # TensorBoard's callback flushes each row. But the ledger has none from before step 0.
         loggers = [x for x in self._loggers if not (last and isinstance(x, TensorBoardCallback))]
-        for entry in self._trainer.state.log_history if loggers and first <= last else ():
+        for entry in self._history.with_timings(self._trainer.state.log_history) if loggers else ():
             if first <= entry.get("step", -1) <= last:
                 self._send(loggers, entry["step"], {x: entry[x] for x in entry if x != "step"})
 

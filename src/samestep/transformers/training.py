@@ -20,12 +20,11 @@ from transformers.trainer_callback import CallbackHandler, ExportableState
 from transformers.trainer_utils import TrainOutput, speed_metrics
 
 from samestep.core.errors import UsageError
-from samestep.core.messages.barriers import AFTER_JOIN
 from samestep.data.manifest import Manifest
 from samestep.state.outside.kinds import has_state_dict
 from samestep.torch import backward, train
 from samestep.torch.sums import GRAD_NORM
-from samestep.transformers import barriers, hooks, ranks
+from samestep.transformers import hooks, ranks
 from samestep.transformers.belongings import MIRRORS, Belongings
 from samestep.transformers.callbacks import EarlyCopies
 from samestep.transformers.exports import Exports
@@ -54,7 +53,8 @@ class Training:
         self._steps = args.max_steps if args.max_steps > 0 else by_epochs
         hooks.check_loader(self._loader, size)
         self._set_up()
-        self.progress, self._reporters = Progress(trainer), Reporters(trainer)
+        self.progress = Progress(trainer)
+        self._reporters = Reporters(trainer, self.progress.history)
         self._is_evaluating = False
         self._began, self._has_ended = time.time(), False
         self._evaluations = 0  # Those that the program has asked for in this pass.
@@ -92,7 +92,6 @@ class Training:
         self._fixtures = hooks.Fixtures(trainer, self._loader.dataset)
         self._fixtures.check(0, self._records)
         self.progress.history.begin(trainer.state.log_history)
-        barriers.enter(None)
         data, batch, steps = Manifest.from_counts([self._records]), self._batch, self._steps
         with join(
             data,
@@ -118,11 +117,14 @@ class Training:
                 if not self._has_ended:
                     self._exports.take_back()
         self._arrive(job.rank)
+        self._show_timings()
         self._exports.make_up()
         return self._finalize_training(job)
 
     def save(self) -> None:
         self._exports.save(is_replay=self._job._loop.assignment.replayed)
+        if self._options.balance:  # The job could otherwise pass this save without a rank 0.
+            self._job._session.pass_barrier()
 
     @property
     def is_scheduled(self) -> bool:
@@ -155,17 +157,18 @@ class Training:
         firsts = {name: x for name, x in vars(trainer).items() if name in _REPLACED}
         for step, loss in self._loop(job):
             self._arrive(job.rank)
-            self._exports.take_back()
+            self._exports.begin_pass(is_replay=job._loop.assignment.replayed)
             if is_first:  # Speeds are those of this process.
                 self._options.first_tokens = trainer.state.num_input_tokens_seen
                 is_first = False
-            self._reporters.step, logged = step, len(trainer.state.log_history)
+            self._reporters.step = step
+            self._show_timings()
             stops = self._pass(step, loss.item())
             self._reporters.step = None
             self._put_back(firsts)
             self._fixtures.check(step.number + 1, self._records)
             self.progress.end_pass()
-            self.progress.history.note(trainer.state.log_history, logged)
+            self.progress.history.end_pass(trainer.state.log_history)
             self._belongings.note()
             if self._exports.end_pass():  # As carried data, it makes the loss of a worker a replay.
                 self._belongings.mirrors.changes_weights_after_saving = True
@@ -177,6 +180,10 @@ class Training:
         """Call when the loop hands over. It may have restored the data, or changed the rank."""
         self._belongings.put_back()
         ranks.follow(self._trainer, rank)
+
+    def _show_timings(self) -> None:
+        entries = self._trainer.state.log_history
+        entries[:] = self.progress.history.with_timings(entries)
 
     def _begin_slot(self) -> None:
         own = self._job._loop.assignment  # `job.rank` may be that of a rank which it stands in for.
@@ -296,7 +303,6 @@ class Training:
             self._reporters.send_again(state.global_step)
         trainer.log(metrics)
         self._exports.finish(has_best=progress.load_best())
-        barriers.enter(AFTER_JOIN)
         self._fire("on_train_end")
         self._reporters.give_back()
         return TrainOutput(state.global_step, loss, metrics)

@@ -29,7 +29,9 @@ from samestep.device.arrays import on_device
 from samestep.state.jax import values as jax
 from samestep.state.outside.census import has_identity, patiently
 from samestep.state.outside.changes import Reads
+from samestep.state.outside.exempt import is_sink
 from samestep.state.outside.kinds import attributes_of, is_a, is_own_code
+from samestep.state.outside.parts import is_ours
 from samestep.state.outside.parts.base import BASES, Items
 from samestep.state.outside.plain import NOT_PLAIN, plain_node
 from samestep.state.outside.samples import Sampler
@@ -43,6 +45,7 @@ _MOST_ITEMS, _MOST_VALUES, _MOST_DEPTH, _MOST_CHARACTERS = 256, 20_000, 12, 4096
 _MOST_FOLLOWED = 250_000  # By a whole walk, besides plain data in long containers.
 _PACKED_DEPTH = 4
 _SCALARS = {type(None), bool, int, float, str, bytes}
+_SETTINGS = {*_SCALARS, tuple, list}
 _BUFFERS = np.ndarray, bytearray, ArrayType, memoryview, mmap
 _WRAPPERS: dict[type, str] = dict.fromkeys((staticmethod, classmethod), "__func__")
 _WRAPPERS |= {BuiltinMethodType: "__self__", cached_property: "func"}
@@ -254,15 +257,19 @@ def _settings_of(owner: Any) -> set[str]:
     """The attributes that a library's code may read, though the program never names them."""
     if is_a(owner, type | ModuleType | FunctionType):
         return set()
-    held = {k: x for k, x in attributes_of(owner).items() if type(k) is str and k[:1] != "_"}
+    named = {k: x for k, x in attributes_of(owner).items() if type(k) is str}
+    held = {k: x for k, x in named.items() if k[:1] != "_"}
     if is_module(owner):
-        plain = {k for k, x in held.items() if type(x) in (*_SCALARS, tuple, list) or callable(x)}
-        return plain - {"training"} | {"_modules", "_parameters", "_buffers"}
+        plain = {k for k, x in held.items() if type(x) in _SETTINGS or callable(x)}
+        return plain - {"training"} | {"_modules", "_parameters", "_buffers", "config"}
     if is_own_code(type(owner)):
         return set()
-    if callable(owner):  # Others, such as a progress bar, have numbers that differ by rank.
-        return set(held)
-    return {k for k, x in held.items() if is_array(x)}
+    is_namespace = is_a(owner, SimpleNamespace | Namespace)  # It has no code that could read it.
+    found = {k for k, x in held.items() if is_array(x) or callable(owner)}
+    if is_namespace or is_ours(owner) or is_sink(owner, bool):  # A bar's numbers differ by rank.
+        return found
+    found |= {k for k, x in held.items() if type(x) in _SETTINGS}
+    return found | {k for k, x in named.items() if type(x) in _SCALARS or is_array(x)}
 
 
 def _packed(items: list[Any]) -> bytes:

@@ -18,7 +18,7 @@ import numpy as np
 from samestep.core.errors import Exit, JobFailed
 from samestep.core.listing import ALL
 from samestep.core.messages.agents import ExitOrder
-from samestep.core.messages.barriers import Mark, Reached
+from samestep.core.messages.barriers import Reached
 from samestep.core.messages.evaluation import Answer, Grant
 from samestep.core.messages.gathering import BlobId
 from samestep.core.messages.meeting import Meet, Met
@@ -52,10 +52,12 @@ from samestep.transport import memory
 from samestep.transport.array_lender import ArrayLender, Envelope
 from samestep.transport.channel import Channel
 from samestep.transport.memory import Bytes
+from samestep.worker.seen import seen
 from samestep.worker.snapshot_memory import SnapshotMemory
 from samestep.worker.start.own_job import start_own_job
 from samestep.worker.start.program import Program
 
+_BARRIER_PAUSES_S = [0.005 * 2**doubling for doubling in range(8)]
 _MOST_EXITS = 10  # A program that has caught this many is trying again, and is not ending.
 
 
@@ -218,16 +220,36 @@ class Session:
             pass
         return cast(Grant | Answer, reply)
 
-    def pass_barrier(self, mark: Mark) -> None:
-        """It serves requests for the state meanwhile, since a restarted rank 0 needs that."""
-        if self.open:
-            self.queue(Unhurried(True))
-            self.tell(Reached(mark))
+    def pass_barrier(self) -> None:
+        """It does not wait in a step function, which ranks run unequally often.
+
+        Outside the loop it serves requests for the state, since a restarted rank 0 needs that.
+        """
+        if not self.open or self.in_body:
+            return
+        self.queue(Unhurried(True))
+        self.tell(Reached())
+        if self.links is not None and not seen.finished:
+            self._await_release_in_pass()
+        else:
             others = []
             while not isinstance((received := self.receive())[0], Reached):
                 others.append(received)
             self._deferred.extendleft(reversed(others))
-            self.tell(Unhurried(False))
+        self.tell(Unhurried(False))
+
+    def _await_release_in_pass(self) -> None:
+        """News of another machine would otherwise come only with the next heartbeat."""
+        began, pauses = time.perf_counter(), list(_BARRIER_PAUSES_S)
+        while True:
+            while pauses and not self._channel.has_message:
+                self._channel.await_message(pauses.pop(0))
+                if not self._channel.has_message:
+                    self.tell(Reached(again=True))
+            if isinstance((received := self._read())[0], Reached):
+                break
+            self._deferred.append(received)
+        self.waited_s += time.perf_counter() - began
 
     def meet(self, meet: Meet, memory: Bytes | None = None) -> tuple[Met, Bytes | None]:
         """Waits until the machine's other workers have called this too."""

@@ -15,7 +15,7 @@ from samestep.core.entries import LateMetrics, Machine, Policy, Record, Run, Sta
 from samestep.core.errors import Exit
 from samestep.core.keepers import Keepers
 from samestep.core.messages.audits import Audit, Report
-from samestep.core.messages.barriers import Mark
+from samestep.core.messages.barriers import Stand
 from samestep.core.messages.evaluation import Answer, Ask, Grant
 from samestep.core.messages.metrics import MetricRows
 from samestep.core.messages.saving import Copy, Join, Saved, SavePlan
@@ -115,7 +115,7 @@ class HeartbeatReply(Record, frozen=True, tag=True):
     join: Join | None = None
     before: int = 0  # With `discard`, the first edition that is not meant. See `SavePlan`.
     copy: Copy | None = None
-    rank_zero: Mark | None = None  # The latest that a heartbeat has brought.
+    rank_zero: Stand | None = None  # The latest that a heartbeat has brought.
 
 
 class Busy(Record, frozen=True, tag=True):
@@ -406,7 +406,7 @@ class Heartbeat(Record, frozen=True, tag=True):
     misfit: Misfit | None = None  # If that is its `failure`, which may then be another's fault.
     uncopied: tuple[Copy, str] | None = None  # The last such order that has failed, and why.
     collects: bool = False  # See `Delivered`.
-    rank_zero: Mark | None = None  # If it has that rank.
+    rank_zero: Stand | None = None  # If it has that rank.
 
 
 class Packed(Record, frozen=True, tag=True):

@@ -22,7 +22,11 @@ class CoverReview:
 
     def follower_needed(self) -> EndOfView | None:
         """Ends the view if the program has left its loop, or a checkpoint would pass a rank by."""
-        cover = self._cover
+        cover, term = self._cover, self._term
+        lost = [x for x in map(term.members.__getitem__, cover.following) if term.roster.lost(x)]
+        if lost and any(each.activity.exempt for each in self._since(self._opened)):
+            # They may wait for it at a barrier, and then this step would never end.
+            return EndOfView(f"the machine at {lost[0].address} went silent")
         if not cover.following or not (self._left or (self._saves and cover.owes_passes)):
             return None
         cover.need_all(self._term.directive.step)

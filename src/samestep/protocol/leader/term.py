@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from samestep.core.entries import Commit, Machine, StateCheck, View
 from samestep.core.messages.agents import Action, Directive, Heartbeat, HeartbeatReply
-from samestep.core.messages.barriers import Mark
+from samestep.core.messages.barriers import Stand
 from samestep.protocol.history import History
 from samestep.protocol.leader import carried, shards
 from samestep.protocol.leader.checkpoint_schedule import CheckpointSchedule
@@ -52,7 +52,7 @@ class Term:
         self.copies = Copies(port, history, self.roster, number)
         self.routing_choice, self.pace = RoutingChoice(self.roster.heartbeats), Pace(history.pacing)
         self.roster.note_slow(self.pace.was_slow())
-        self._rank_zero: Mark | None = None
+        self._rank_zero: Stand | None = None
         self.invitations = Invitations()
         self.stop_requested = False
         self.saves_for_notice = False  # Only notices have asked for that stop. See `departures`.

@@ -26,7 +26,7 @@ class Context:
         self.assignments = Assignments(port, self.local_workers)
         self.meetings = Meetings(port, self.local_workers)
         self.evaluations = EvaluationRelay(port, self.local_workers, me.id)
-        self.barriers = Barriers(port, self.local_workers)
+        self.barriers = Barriers(port, self.local_workers, lambda: self.directive.step)
         self.rows = RowRelay(port, self.local_workers)
         self.pieces, self.swarm = Pieces(), Swarm(port, me)
 

@@ -98,6 +98,7 @@ class Worker:
         self.read_rank: int | None = None  # See `Joined`.
         self.step: int | None = None  # The step whose state it has, once it is admitted.
         self.since: int | None = None  # The step at which it was admitted.
+        self.ranked_since: int | None = None  # That, or the step at which its rank last changed.
         self.absent = False  # It is new, and the current step does not wait for it.
         self.run: WorkerRun | None = None
         self.ahead = 0  # By how many steps. See `leader.survivor`.
@@ -135,7 +136,7 @@ class Worker:
 
     def admit(self, step: int, evidence: Evidence) -> None:
         self._move(Event.ADMITTED)
-        self.step = self.since = step
+        self.step = self.since = self.ranked_since = step
         self.weigh(evidence)
 
     def commit(self, step: int, *, voted: bool) -> None:
@@ -223,7 +224,8 @@ class Worker:
     # What may change within a phase.
 
     def take_rank(self, rank: int) -> None:
-        self.rank = rank
+        if rank != self.rank:
+            self.rank, self.ranked_since = rank, self.step
 
     def set_absent(self, absent: bool) -> None:
         self.absent = absent

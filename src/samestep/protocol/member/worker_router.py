@@ -57,6 +57,13 @@ class WorkerRouter:
         """Limits the waits to which none of the leader's deadlines applies."""
         self._end_blocked_handlers()
         self._replace_paused()
+        self._end_vain_waits()
+
+    def _end_vain_waits(self) -> None:
+        for worker in filter(self._context.barriers.waits_in_vain, self._local_workers.all):
+            self._local_workers.rewind = True
+            self._local_workers.replace(worker)
+            self._heartbeats.abort(f"rank {worker.rank} waits at a barrier for a lost worker")
 
     def _replace_paused(self) -> None:
         """In `job.unhurried()` and after the loop a worker has any time, but only while it runs."""
@@ -186,6 +193,7 @@ class WorkerRouter:
     ) -> None:
         try:
             if isinstance(message, Declared):
+                self._context.barriers.begin_loop(worker)
                 self._context.pieces.declare(message)
                 self._steps.advance()
             elif isinstance(message, RoomWanted):
