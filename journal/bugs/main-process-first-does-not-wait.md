@@ -6,7 +6,7 @@
 
 **Cause.** Accelerate takes each worker for a lone process, so its barriers were empty.
 
-**Fix.** A worker tells its agent how many barriers it has reached, and goes on once rank 0 and its machine's first worker have reached as many. The leader passes on how far rank 0 has come. Between two steps a barrier still does not wait, since the process that replaces a lost rank 0 may never run that pass. Nor does one in the recipe for bare Accelerate.
+**Fix.** A worker tells its agent how many barriers it has reached, and goes on once rank 0 and its machine's first worker have reached as many. The leader passes on how far rank 0 has come. [A later fix](barriers-do-not-wait-in-the-loop.md) covers callbacks and bare Accelerate.
 
 **Test.** `test_ranks_on_any_machine_wait_before_and_after_training_through_kills` in tests/trainer.
 

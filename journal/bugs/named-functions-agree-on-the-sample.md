@@ -62,7 +62,7 @@ Code that can compute an attribute's name, by `getattr`, `vars` or the like, has
 
 **Tests.** `test_nothing_that_can_be_read_is_left_out`, `test_a_mapped_file_counts`, `test_ranks_share_nothing_if_a_value_is_left_unread`, `test_two_functions_that_differ_only_in_a_mapped_file_are_stopped`.
 
-## Still open: a library's objects
+## A library's objects
 
 A second independent attempt got mixed sums from a loss's `label_smoothing`, a DataFrame, a sparse matrix and a compiled pattern. The first and last are now read, and the tables end the sharing.
 Other attributes of a library's object counted only if the program named them, so a layer's setting inside a `Sequential` was missed.
@@ -70,4 +70,8 @@ Other attributes of a library's object counted only if the program named them, s
 **Fix.** The walk enters a layer's layers, parameters and buffers, every public attribute of a library's callable object, and the public arrays of any other.
 `test_a_setting_of_a_librarys_layer_counts` has five forms. A named call now reads the model's weights once more.
 
-**What is left.** A number or a private attribute in a library's object that cannot be called. Progress bars and loggers have such numbers, which differ by rank, so reading them would end the sharing of correct programs.
+**The rest.** The numbers, texts and arrays of any library's object now count, private ones too, and so do its public lists and a layer's `config`.
+Progress bars, loggers and other sinks are spared, since theirs differ by rank. Any other object with such a value, as `TrainingArguments` may be, ends the sharing, which costs time.
+`test_a_plain_or_private_attribute_of_a_librarys_object_counts` takes the place of the expected failure.
+
+**What is left.** A dict or a further object inside a library's object that cannot be called, if the program does not name it. The manual lists it with the other limits of a name.

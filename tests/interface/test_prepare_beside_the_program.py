@@ -375,3 +375,14 @@ def test_jagged_tensors_come_back_and_fit_together():
     with preparing(prepare) as value:
         first, second = value(0)
     assert [x.tolist() for x in (first + second).unbind()] == [(3 * x).tolist() for x in rows]
+
+
+@pytest.mark.parametrize("count", [1, 2])
+def test_each_array_arrives_as_a_plain_copy_of_its_own_whether_foreseen_or_not(count):
+    table = np.arange(6).reshape(2, 3)
+    with preparing(lambda _: [table.T, table.T, table[:, 1:]], count=count) as value:
+        for step in 0, 1, 50:
+            first, second, cut = value(step)
+            first += 1
+            assert (second.tolist(), cut.tolist()) == (table.T.tolist(), table[:, 1:].tolist())
+            assert all(each.flags.c_contiguous for each in (first, second, cut))

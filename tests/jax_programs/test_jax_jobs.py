@@ -1,4 +1,4 @@
-"""Programs in JAX give one worker's bits through kills, stops and resumes at other sizes."""
+"""Programs in JAX give a plain loop's bits through kills, stops and resumes at other sizes."""
 
 import textwrap
 from pathlib import Path
@@ -32,6 +32,19 @@ with samestep.join(data, seed=1, global_batch=16, slots=2, state=state, balance=
 if job.rank == 0:
     leaves = b"".join(np.asarray(each).tobytes() for each in jax.tree.leaves({weights}))
     print("BITS", hashlib.sha256(leaves).hexdigest(), losses)
+"""
+PLAIN_LOOP = """
+from contextlib import nullcontext
+from types import SimpleNamespace as Plain
+
+def plain_steps(sums_of):
+    order = samestep.Order(data, seed=1, global_batch=16, slots=2)
+    for number in range(12):
+        both = [sums_of(Plain(slot=slot, ids=order.ids(number, slot, 2))) for slot in range(2)]
+        yield Plain(number=number), jax.tree.map(lambda one, other: one + other, *both)
+
+import samestep
+samestep.join = lambda *_, **__: nullcontext(Plain(rank=0, map_reduce=plain_steps))
 """
 # Variables name the state's trees, and the update donates them.
 LINEN = """
@@ -83,6 +96,8 @@ def test_a_kill_of_rank_0_and_a_resume_on_other_workers_change_no_bit(shell, nam
     resumed = run(shell, workers=2, arguments=["kill"])
     assert bits(resumed) == bits(alone)
     assert "cannot be saved" not in stopped.err
+    plain = shell.run("-c", PLAIN_LOOP + text, program=shell.program[:1])
+    assert bits(plain)[0] == bits(alone)[0]
 
 
 def test_the_example_learns(shell):

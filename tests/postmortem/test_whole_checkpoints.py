@@ -272,6 +272,20 @@ def test_a_stop_that_lacks_a_machine_saves_no_state_that_the_step_function_has_s
     assert (samestep.load_state(shell.folder / "run", 3)["w"] == 3).all()
 
 
+def test_a_copy_of_a_shifted_state_spoils_no_committed_step(shell):
+    program = SHIFTING.replace('"n", 1', '"n", state["w"][0]').replace("for _ in", "for _, n in")
+    program = program.replace('state["w"] += 1', 'state["w"][:] = n / 3 + 0.75')
+    dies = "os.path.exists('died') or (open('died', 'w'), signal.raise_signal(9))"
+    program = f"import os{program.replace('signal.pause()', dies)}print('ends at', state['w'][0])"
+    (shell.folder / "train.py").write_text(program)
+    line = "run", "--workers", 3, "--dir", "run", "train.py"
+    first = shell.start(*line)
+    shell.until(lambda: first.process.poll() is not None)
+    assert first.process.returncode == 0 or "the state's key 'w' differs" in first.err
+    assert (shell.folder / "died").exists()
+    assert shell.run(*line).out.count("ends at 33.0") == 3
+
+
 def test_diff_and_fork_tell_jobs_apart_that_differ_only_in_their_pieces(shell):
     for folder, rate in ("run", 0.5), ("other", 0.25):
         (shell.folder / "train.py").write_text(SHARDED.format(rate=rate))

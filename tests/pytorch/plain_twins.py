@@ -296,6 +296,17 @@ class ReplacesItsModel(Program):
             self.state["optimizer"] = self.optimizer = self.make_optimizer()
 
 
+class RegroupsAndThaws(Program):
+    def build(self):
+        self.model[4].requires_grad_(False)
+
+    def after_update(self, number):
+        if number == 1:
+            del self.optimizer.param_groups[0]["params"][-2:]
+            self.optimizer.add_param_group({"params": self.model[4].parameters(), "amsgrad": True})
+            self.model[4].requires_grad_(True)
+
+
 class RenamesItsParameters(Program):
     def after_update(self, number):
         if number == 1:

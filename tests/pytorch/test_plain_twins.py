@@ -64,6 +64,7 @@ def test_a_program_ends_as_in_plain_pytorch(shell, name):
         "ViewsAWeightInABuffer",
         "RebindsInTheLoss",
         "RenamesItsParameters",
+        "RegroupsAndThaws",
         "HoldsTheOptimizersState",
         "ReadsAWeightByItsAddress",
     ],

@@ -177,7 +177,7 @@ class Trainer(*[TrainerMixin] * ("stock" not in WAYS), transformers.Trainer):
         if "aux_loss" in WAYS and model.training:  # As TRL adds a router's.
             loss = loss + outputs["logits"].exp().mean() / self.current_gradient_accumulation_steps
         if "rank_0_logs" in WAYS and model.training and self.is_world_process_zero():
-            self.log_ids(inputs["ids"].float().mean().item())
+            self.log({"mean_id": inputs["ids"].float().mean().item()})
         if "recall" in WAYS and not self.is_in_train:
             self.log({"recall": 0.25})
         return (loss, outputs) if return_outputs else loss
@@ -187,18 +187,12 @@ class Trainer(*[TrainerMixin] * ("stock" not in WAYS), transformers.Trainer):
             inputs["labels"].fill_(-100)
         return super()._prepare_inputs(inputs)
 
-    def log_ids(self, mean):
-        """It comes with the next loss."""
-        if "stock" in WAYS:
-            self.mean_id = mean
-        else:
-            self.log({"mean_id": mean})
-
     def log(self, logs, *arguments):
+        if "stock" in WAYS and "mean_id" in logs:  # The mixin gives it with the next loss.
+            self.mean_id = logs["mean_id"]
+            return
         if "loss" in logs and hasattr(self, "mean_id"):
             logs["mean_id"] = self.mean_id
-        if "own_logs" in WAYS:
-            logs["rank"] = self.args.process_index
         super().log(logs, *arguments)
 
     def prediction_step(self, *arguments, **options):
@@ -215,6 +209,11 @@ class Trainer(*[TrainerMixin] * ("stock" not in WAYS), transformers.Trainer):
 
 
 class WithOwnLoop(Trainer):
+    def log(self, logs, *arguments):
+        if "own_logs" in WAYS:
+            logs["rank"] = self.args.process_index
+        super().log(logs, *arguments)
+
     def evaluation_loop(self, *arguments, **options):
         output = super().evaluation_loop(*arguments, **options)
         output.metrics["eval_rows"] = output.num_samples

@@ -1,6 +1,7 @@
 """What a program does to its trainer acts as on the stock one, and survives a resume."""
 
 import json
+import runpy
 from importlib.util import find_spec
 from pathlib import Path
 from types import SimpleNamespace
@@ -57,7 +58,7 @@ def start_stock(shell, ways):
         "own_mean wide recall report test_set best_by_epoch persistent",
         "loaders tokenizer new_count",
         "history",
-        "annotates vocabulary",
+        "annotates vocabulary rank_0_logs",
     ],
 )
 def test_a_job_that_resumes_on_fewer_workers_ends_as_the_stock_trainer_does(shell, ways):
@@ -140,3 +141,23 @@ def test_a_small_evaluation_has_the_form_that_the_jobs_of_earlier_releases_hold(
 
     assert form(np.zeros(9)) == [("eval_recall", 1), ("eval_loss", 0.75 + 2**-32)]
     assert form(np.zeros(99_999)) == [("eval_loss", 0.75), ("eval_recall", 1)]
+
+
+@pytest.mark.parametrize(
+    ("line", "passes_for_rank_0"),
+    [
+        ("if self.is_world_process_zero(): self.log({'a': x.detach().item()})", True),
+        ("if x % 9 == 0 and self.accelerator.is_main_process: self.log(dict(a=len(x)))", True),
+        ("if self.is_world_process_zero(): self.log({'a': x}); wandb.log({'a': x})", False),
+        ("if self.is_world_process_zero(): self.log({'a': wandb.Image(x)})", False),
+        ("if self.state.is_world_process_zero: self.log({'a': self.args.process_index})", False),
+        ("self.log({'a': x})", False),
+    ],
+)
+def test_a_loss_keeps_its_rank_unless_that_only_guards_logs(tmp_path, line, passes_for_rank_0):
+    from samestep.transformers.log_guards import only_logs_by_rank
+
+    (path := tmp_path / "loss.py").write_text(f"def compute_loss(self, x):\n    {line}\n")
+    loss = runpy.run_path(str(path))["compute_loss"]
+    trainer = SimpleNamespace(compute_loss=loss, compute_loss_func=None)
+    assert only_logs_by_rank(trainer) == passes_for_rank_0

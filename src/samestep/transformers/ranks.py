@@ -5,6 +5,8 @@ It would otherwise find a rank in the environment, and start `torch.distributed`
 """
 
 import os
+from collections.abc import Iterator
+from contextlib import contextmanager
 from functools import wraps
 from types import SimpleNamespace
 from typing import Any
@@ -68,3 +70,17 @@ def follow(trainer: Any, rank: int) -> None:
     """A resize may change a worker's rank."""
     PartialState().process_index = rank
     trainer.state.is_world_process_zero = trainer.is_world_process_zero()
+
+
+@contextmanager
+def as_rank_zero(trainer: Any) -> Iterator[None]:
+    process, state = PartialState(), trainer.state
+    ranks = process.process_index, process.local_process_index
+    firsts = state.is_world_process_zero, state.is_local_process_zero
+    process.process_index = process.local_process_index = 0
+    state.is_world_process_zero = state.is_local_process_zero = True
+    try:
+        yield
+    finally:
+        process.process_index, process.local_process_index = ranks
+        state.is_world_process_zero, state.is_local_process_zero = firsts

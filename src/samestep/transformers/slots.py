@@ -1,15 +1,17 @@
 """One micro-batch of a trainer, as a slot."""
 
 from collections.abc import Callable, Iterator
+from contextlib import nullcontext
 from copy import copy
 from functools import lru_cache
 from statistics import fmean
 from typing import Any
 
 from samestep.torch.body import LossFunction
-from samestep.transformers import tallies, weights
+from samestep.transformers import ranks, tallies, weights
 from samestep.transformers.callbacks import run_by_passes
 from samestep.transformers.forked import Forked
+from samestep.transformers.log_guards import only_logs_by_rank
 from samestep.worker.seeding import generators_kept, part_seed, prepare_seed, seed_generators
 from samestep.worker.step import Part
 
@@ -21,6 +23,7 @@ def slot_functions(
     # The search for carried data follows a closure's cells, and so finds what these read.
     data, collator, seed = loader.dataset, loader.collate_fn, trainer.args.seed
     also_read = trainer.compute_loss, run_by_passes(trainer), mirrors
+    with_rank = ranks.as_rank_zero if only_logs_by_rank(trainer) else nullcontext
 
     def batch_with(ids: list[int]) -> Any:
         fetch_many = getattr(data, "__getitems__", None)
@@ -66,7 +69,7 @@ def slot_functions(
             trainer.current_gradient_accumulation_steps = float(count) / mean_count(part.step)
         with tallies.counting(trainer) as tally, tallies.taking_logs(trainer, tally):
             tally.sums[tallies.FLOS] = trainer.floating_point_ops(inputs)
-            with trainer.compute_loss_context_manager():
+            with trainer.compute_loss_context_manager(), with_rank(trainer):
                 loss = trainer.compute_loss(
                     trainer.model_wrapped, copy(inputs), num_items_in_batch=given
                 )

@@ -56,11 +56,11 @@ class ShardedOptimizer:
                 )
         if not names:
             raise UsageError("with shard=True, the optimizer must have parameters of the model")
-        update = PieceUpdate(optimizer, names)
+        self._update = update = PieceUpdate(optimizer, names)
         self._forms, self._axes = list(map(_form, names)), first.axes()
         self.sharded = Sharded(
             first,
-            update.first,
+            lambda piece: self._update.first(piece),  # A thawed one has the settings of its step.
             whole=list(first) if update.is_whole else [],
             frozen=first.frozen,
             copies=copies,
@@ -107,7 +107,7 @@ class ShardedOptimizer:
         self._norm = math.hypot(self.sharded.norm(step) / means.weight, *norms)
         limit = self._clip()
         self._factor = 1.0 if limit is None else min(limit / (self._norm + 1e-6), 1.0)
-        update = PieceUpdate(self._optimizer, self.names)
+        self._update = update = PieceUpdate(self._optimizer, self.names)
         self.sharded.update(step, partial(update.apply, weight=means.weight, factor=self._factor))
         Link.of(self.sharded).before_write(step, outcome.set_buffers)
 

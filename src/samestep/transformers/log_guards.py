@@ -1,0 +1,65 @@
+"""Finds a `compute_loss` that asks for its rank only so that one rank calls `self.log`.
+
+Such logs are among a slot's sums, which must not depend on who computes it. So every worker passes
+for rank 0 in that loss. Any other use of the rank, such as for a logger that only rank 0 has begun,
+leaves each worker its own.
+"""
+
+import ast
+import inspect
+import textwrap
+from types import FunctionType
+from typing import Any
+
+import torch
+
+from samestep.state.outside.kinds import is_own_code
+from samestep.state.outside.parts.process import codes_in
+from samestep.worker.function_digests import walk_from
+
+_OF_THE_RANK = {
+    *("is_world_process_zero", "is_main_process", "process_index"),
+    *("is_local_process_zero", "is_local_main_process", "local_process_index"),
+    *("should_log", "should_save"),
+}
+_PURE = {"dict", "len", "items", "keys", "get", "zip", "enumerate"}
+_PURE |= {x for x in dir(torch.Tensor) if not x.endswith("_")} - {"add", "put", "backward", "log"}
+
+
+def only_logs_by_rank(trainer: Any) -> bool:
+    reached = walk_from([trainer.compute_loss, trainer.compute_loss_func]).objects.values()
+    asking = [
+        each
+        for each in reached
+        if type(each) is FunctionType and is_own_code(each)
+        if any(_OF_THE_RANK.intersection(code.co_names) for code in codes_in(each.__code__))
+    ]
+    try:
+        trees = [ast.parse(textwrap.dedent(inspect.getsource(each.__code__))) for each in asking]
+    except (OSError, SyntaxError):
+        return False
+    return bool(trees) and not any(map(_has_other_use, trees))
+
+
+def _has_other_use(node: ast.AST) -> bool:
+    match node:
+        case ast.If(test, body, []) if all(map(_is_log, body)):
+            return any(map(_has_other_use, body)) or not _is_pure(test, _OF_THE_RANK)
+        case ast.Attribute(_, name) | ast.Name(name) if name in _OF_THE_RANK:
+            return True
+    return any(map(_has_other_use, ast.iter_child_nodes(node)))
+
+
+def _is_log(statement: ast.stmt) -> bool:
+    match statement:
+        case ast.Expr(ast.Call(ast.Attribute(ast.Name("self"), "log"), arguments, keywords)):
+            return all(_is_pure(each, set()) for each in (*arguments, *keywords))
+        case ast.If(test, body, others):
+            return _is_pure(test, set()) and all(map(_is_log, body + others))
+    return False
+
+
+def _is_pure(node: ast.AST, also: set[str]) -> bool:
+    called = (each.func for each in ast.walk(node) if isinstance(each, ast.Call))
+    names = {getattr(each, "attr", None) or getattr(each, "id", None) for each in called}
+    return names - also <= _PURE and not any(isinstance(x, ast.NamedExpr) for x in ast.walk(node))
