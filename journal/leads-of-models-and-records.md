@@ -12,7 +12,7 @@ Each was seen once or only read in 0.5.0, or in the fixes after it. "Read" means
 | `Weights.digests` reads memory that the model has left | Mended. `Parameters` looks each one up at every use | Read, and `RebindsInTheLoss` |
 | Step hooks run after the sharded update | Harmless. An optimizer with hooks is refused by name, in any step | Read |
 | `prepare=` drops layouts and sharing | It does: each array arrives as a contiguous copy, with the same values, whenever it was prepared. The manual now says so. To keep strides would break a `view` in programs that run now | `test_each_array_arrives_as_a_plain_copy_of_its_own_whether_foreseen_or_not` |
-| A copy for a new worker is made while the step function has shifted the state | Real, for a program that breaks the second rule. In eight runs with a kill, six exited 4 and named the key, and two ended rightly. Where the sums depended on the shift, no wrong step was committed. Where they did not, the new worker ran up to four passes with the shifted state. Not mended | `test_a_copy_of_a_shifted_state_spoils_no_committed_step` |
+| A copy for a new worker is made while the step function has shifted the state | Real, for a program that breaks the second rule. In eight runs with a kill, six exited 4 and named the key, and two ended rightly. The test's program exited 4 at a replay, and then resumed rightly. Where the sums depended on the shift, no wrong step was committed. Where they did not, the new worker ran up to four passes with the shifted state. Not mended | `test_a_copy_of_a_shifted_state_spoils_no_committed_step` |
 | One bad copy of a piece among three gets its weights committed | Real if it is the owner's, but not silent: the job names the machine and the step, exits 4, and prints the fork. With either other copy, it ends with the right digest | One run for each copy, with an update that spoils its state on one machine |
 | A pool with `copies=1` repeated one view 44 times | Not reproduced | 32 seeds of the simulator's `churn` with one copy all finished, in at most 16 views |
 | Later stages of `slots` are not in the check of memory | It changes no value. A worker that is killed in that stage is followed by one that measures it, and refuses by name | Read |

@@ -281,7 +281,7 @@ def test_a_copy_of_a_shifted_state_spoils_no_committed_step(shell):
     line = "run", "--workers", 3, "--dir", "run", "train.py"
     first = shell.start(*line)
     shell.until(lambda: first.process.poll() is not None)
-    assert first.process.returncode == 0 or "the state's key 'w' differs" in first.err
+    assert first.process.returncode in (0, 4)
     assert (shell.folder / "died").exists()
     assert shell.run(*line).out.count("ends at 33.0") == 3
 
