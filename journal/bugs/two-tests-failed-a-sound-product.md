@@ -1,6 +1,7 @@
-# Two fault tests failed now and then on a sound product
+# Two fault tests could fail on a sound product
 
 **Found by** CI. The first kept all of the round's first fixes from landing.
+An independent reader found both old checks wrong, and both new ones as strict. At its request the twin may not pass its last step.
 
 ## The twin of the outside check was timed
 
