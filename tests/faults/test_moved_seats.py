@@ -232,3 +232,16 @@ def test_coordinators_that_are_started_by_hand_need_most_of_the_last_ledgers(mak
     assert command("adopt", "--dir", job.folder / kept).returncode == 0
     goes_on(job.serve(kept))
     assert job.status().job == name
+
+
+def test_a_former_coordinator_that_kept_its_folder_can_be_a_spare_again(make):
+    job = make(Changing, machines=1).serve("d", "e", "f").start()
+    a, b, c = job.coordinators
+    for old, new in (c, "d"), ("d", "e"), (b, "f"):
+        job.status(job.all_vote)
+        goes_on(job)
+        job.kill(old)
+        assert job.replace(old, new).returncode == 0
+    job.addresses = [job.listens[each] for each in (a, "e", "f")]
+    assert job.serve("d").replace(a, "d").returncode == 0
+    goes_on(job)

@@ -2,6 +2,7 @@
 
 import os
 import signal
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -147,3 +148,19 @@ def test_a_dismissed_machine_leaves_but_its_coordinator_stays(shell):
     shell.status_when(lambda now: all(each.pid for each in now.coordinators), job.target)
     shell.run("stop", "--dir", "disk0")
     job.ends_with(75)
+
+
+def test_sigterm_to_a_launch_that_is_still_starting_is_a_stop(shell):
+    (shell.folder / "run").mkdir()
+    os.mkfifo(fifo := shell.folder / "run/run.json")  # It waits there, as on a slow file server.
+    hosts = "--hosts", "127.0.0.2,127.0.0.3", "--host", "127.0.0.2"
+    secret = {"SAMESTEP_SECRET": shell.secret}
+    job = shell.start("launch", *hosts, "--dir", "run", shell.script, env=secret)
+
+    def is_read():
+        with suppress(OSError):
+            return open(os.open(fifo, os.O_WRONLY | os.O_NONBLOCK), "wb")
+
+    with shell.until(is_read):
+        job.signal(signal.SIGTERM)
+        job.ends_with(75)

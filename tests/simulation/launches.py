@@ -81,7 +81,8 @@ def job_of(digests):
 class Launched(Coordinator):
     def __init__(self, job, machine, given):
         self._given, self._expected, self.lack = given, None, ""
-        machine.among = machine.holding.start_among(given)
+        is_spare = machine.address not in given.addresses
+        machine.among = machine.holding.start_among(given, is_spare=is_spare)
         super().__init__(job, machine)
 
     def first_list(self):

@@ -14,6 +14,7 @@ from typing import Annotated
 import typer
 
 from samestep.core.errors import Exit, SamestepError, Unavailable, UsageError
+from samestep.launcher.early_stop import stop_at_sigterm
 from samestep.system.paths import locate, refuse_url
 
 # Each command is the function of that name in its module. Only the one that was asked for is
@@ -94,6 +95,8 @@ def main() -> None:
     logging.basicConfig(format="samestep: %(message)s")
     # A shell script starts a background command with SIGINT ignored, so this turns it back on.
     signal.signal(signal.SIGINT, signal.default_int_handler)
+    if sys.argv[1:2] in (["run"], ["launch"]):
+        stop_at_sigterm()
     try:
         build(COMMANDS.keys() & sys.argv[1:2] or COMMANDS)(prog_name="samestep")
     except UsageError as error:

@@ -293,7 +293,8 @@ class _Disk:
         busy_poll: BusyPoll,
     ) -> None:
         self._ledger = ledger = Ledger(folder, coordinators=len(seats.first))
-        self.seats = seats = ledger.holding.start_among(seats)
+        is_spare = address not in seats.addresses
+        self.seats = seats = ledger.holding.start_among(seats, is_spare=is_spare)
         self.settled = ledger.settled
         position = ledger.outline.position
         try:

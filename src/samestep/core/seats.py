@@ -107,8 +107,8 @@ class Holding(Record, frozen=True):
         # A set ends with its change, so one that has gone on past that point is another.
         return bool(own and own.number) or self.settled <= seats.first_length
 
-    def start_among(self, given: Seats) -> Seats:
-        """The set in which its coordinator starts."""
+    def start_among(self, given: Seats, *, is_spare: bool = False) -> Seats:
+        """The set in which its coordinator starts. A spare begins no epoch."""
         own = self.seats
         if own is None or own == given:
             return given
@@ -116,4 +116,4 @@ class Holding(Record, frozen=True):
             return own if own.epoch == given.epoch and own.succeeds(given) else given
         if own.succeeds(given):
             return own
-        return given if given.epoch > own.epoch else given.after(own)
+        return given if is_spare or given.epoch > own.epoch else given.after(own)

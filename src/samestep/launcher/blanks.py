@@ -10,6 +10,7 @@ import gc
 import json
 import os
 import runpy
+import signal
 import socket
 import sys
 import threading
@@ -56,6 +57,7 @@ def _live(launcher: int, link: socket.socket, inherit: Collection[int]) -> NoRet
     """It ends as Python does, but for the clean-up code up the stack, which is the launcher's."""
     code: int = Exit.BUG
     try:
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
         die_with(launcher)
         os.setsid()
         atexit._clear()  # One of these may delete a temporary folder that the launcher still needs.

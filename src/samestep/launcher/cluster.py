@@ -31,6 +31,7 @@ from samestep.core.os_text import storable
 from samestep.core.seats import Seats
 from samestep.launcher import other_job
 from samestep.launcher.commands import Commands
+from samestep.launcher.early_stop import stop_at_sigterm
 from samestep.launcher.evidence import evidence_of
 from samestep.launcher.handover import (
     hand_over,
@@ -130,6 +131,7 @@ def run_one_machine(
         end = _serve(supervisor, home, names)
         if end.reason != _OTHER_SEATS.reason:
             return end
+        stop_at_sigterm()
         seats = supervisor.next_seats
 
 

@@ -31,6 +31,7 @@ from samestep.core.messages.status import FarStop, Knock, Status
 from samestep.core.os_text import as_given
 from samestep.launcher.blanks import Blank, fork_blanks
 from samestep.launcher.commands import Commands
+from samestep.launcher.early_stop import STOPPED_EARLY
 from samestep.launcher.processes import Processes
 from samestep.launcher.progress import Progress
 from samestep.launcher.run_folder import RunFolder
@@ -461,4 +462,4 @@ class Supervisor(ABC):
             log.warning(alone if self.LEAVES_ALONE else "saving a checkpoint and stopping")
             self.leave(None)
         else:
-            self.finish(RunResult(Exit.STOPPED, "stopped before any worker started"))
+            self.finish(RunResult(Exit.STOPPED, STOPPED_EARLY))

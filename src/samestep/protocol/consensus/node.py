@@ -370,6 +370,7 @@ class Node:
         if seats == own:
             return False
         is_past = bool(seats.number) and self.lineage.length > seats.first_length
+        is_past &= not (stored and stored.number and self.holding.leads_to(seats))
         if seats.epoch > own.epoch:
             is_serving = bool(own.number and (self.log.voter or self.learned))
             is_serving &= len(self.peers.gone_on) < self.peers.majority
