@@ -6,11 +6,11 @@
 
 **Cause.** Keys were compared only between archives with no extension in common.
 
-**Fix.** Archives are also set apart by any difference in their extensions, and by the words of their names and keys. If the first archives of two sets share a key,
+**Fix.** Archives are also set apart by any difference in their extensions, and by the words of their names and keys. If two sets have at most 256 archives, or their first ones share a key,
 both sets are read whole, and need a choice if nine in ten keys pair up. `--as-is` skips the check.
 
 **Test.** `test_halves_that_share_an_extension_need_a_choice` and `test_series_of_archives_are_compared_as_wholes` in `tests/data/test_tar_columns.py`. All six cases failed before.
 
-**Cost.** Two sound sets of about one length that both count from 0 need `--as-is`, or their folders named. The first archive of each set is read once more.
+**Cost.** Two sound sets of about one length that both count from 0 need `--as-is`, or their folders named. Such sets are read once more.
 
-**What is left.** Halves that differ only in the numbers of their archives look like shards that reuse keys, and pass. So do sets with a common extension whose first archives share no key.
+**What is left.** Halves that differ only in the numbers of their archives look like shards that reuse keys, and pass. So do larger sets with a common extension whose first archives share no key.

@@ -93,3 +93,11 @@ def test_archives_that_only_both_count_from_zero_are_no_halves(corpus, indexed):
     pack(corpus / "a.tar", "jpg", map("photo_{}".format, range(20)))
     pack(corpus / "b.tar", "png", map("chart_{}".format, range(30)))
     assert indexed().records == 50
+
+
+def test_halves_may_be_dealt_to_their_archives_in_other_ways(corpus, indexed):
+    for shard in 0, 1:
+        pack(corpus / f"images/{shard}.tar", "png", range(shard, 80, 2))
+        pack(corpus / f"masks/{shard}.tar", "png", range(1 - shard, 80, 2))
+    with pytest.raises(UsageError, match="members of the same samples"):
+        indexed()

@@ -162,14 +162,11 @@ def test_a_rank_that_is_new_to_a_machine_sets_its_own_variables(shell):
     before = shell.status_when(
         lambda now: now.committed_steps and len([w for w in now.workers if w.pid]) == 2
     )
-    first, second = (psutil.Process(worker.pid) for worker in before.workers)
-    silent = first.parent()
+    silent = psutil.Process(before.workers[0].pid).parent()
     silent.suspend()
-    shrunk = shell.status_when(lambda now: now.world_size == 1)
-    printed = len(said(run))
-    second.kill()
-    shell.status_when(lambda now: now.view > shrunk.view)
-    shell.until(lambda: len(said(run)) > printed)
+    shell.status_when(lambda now: now.world_size == 1)
+    # The other worker has read its rank, so a new process takes rank 0.
+    shell.until(lambda: [rank for rank, _ in said(run)].count("0") > 1)
     silent.resume()
     shell.run("stop", "--dir", "run")
     assert {seen for rank, seen in said(run.ends_with(75)) if rank == "0"} == {"1"}

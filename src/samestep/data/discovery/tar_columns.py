@@ -16,7 +16,7 @@ from samestep.data.discovery.selection import Selection, in_order
 from samestep.data.formats.base import Unsound
 from samestep.data.formats.tar import fields
 
-SAMPLED_MEMBERS = 32
+SAMPLED_MEMBERS, FEW_ARCHIVES = 32, 256
 
 
 class _Start(NamedTuple):
@@ -51,8 +51,8 @@ def check(selection: Selection, jobs: int) -> None:
     def shared(one: tuple[str, ...], other: tuple[str, ...]) -> set[str]:
         if extensions(one).isdisjoint(extensions(other)):
             return keys(one).whole & keys(other).whole or keys(one).paired(keys(other))
-        # Most corpora have such sets, so their first archives decide whether all are read.
-        if keys(one[:1]).paired(keys(other[:1]), share=0):
+        # Large corpora often have such sets, so their first archives decide whether all are read.
+        if len(one + other) <= FEW_ARCHIVES or keys(one[:1]).paired(keys(other[:1]), share=0):
             return keys(one).paired(keys(other))
         return set()
 
