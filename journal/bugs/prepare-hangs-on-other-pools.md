@@ -27,3 +27,6 @@ the other side. It costs one `poll` for each part.
 **Still open.** A function that polls, or that has another thread which still wakes, cannot be told from a slow one. Nor is a wait
 found on a processor other than x86-64 and ARM64, or where `/proc` hides system calls. The expected failure is in
 `tests/open/test_stalls.py`.
+
+**An attempt that failed.** A preparer refused `put` on any `queue.Queue` that a thread was waiting on at the fork. The expected failure then passed.
+But a job whose `prepare` only hands a record to a logging thread, and awaits no answer, went from exit 0 to exit 2. So it was taken out.
