@@ -271,8 +271,9 @@ def test_the_folder_knows_of_another_world_size_before_its_first_commit(shell):
     script.write_text(f"from samestep.storage.run_files import RunFiles\n{text}")
     job = shell.start(*run("run", *SHARED, "--machines", 2), script, *shell.endless[1:])
     shell.status_when(lambda now: now.committed_steps > 3)
-    shell.start("resize", "--dir", "run", "--machines", 1)
+    resize = shell.start("resize", "--dir", "run", "--machines", 1)
     assert "size: 1" in job.ends_with(0).out
+    shell.until(lambda: resize.process.poll() is not None)
 
 
 @slow

@@ -10,10 +10,15 @@ from xxhash import xxh3_64_intdigest
 
 from samestep.worker.start.reach import modules_reached
 
-_QUOTED = re.compile(rb"""["'](\w+)(?=["'])""")
+# Any quoted name in capitals, since it may reach the environment through a function or a table.
+_CAPITALS = re.compile(rb"""["']([A-Z][A-Z\d_]*)(?=["'])""")
+_LOOKED_UP = re.compile(rb"""(?:environ(?:\[|\.\w+\()|getenv\()\s*["'](\w+)["']""")
 _OF_THE_HOST = re.compile(
-    rb"HOME|PATH|PWD|USER|HOST(NAME)?|\w*(RANK|TMPDIR|SCRATCH|VISIBLE_DEVICES)|SAMESTEP_\w+"
-    rb"|SLURM_(NODE|PROC|LOCAL)ID|SLURMD_NODENAME|JOB_COMPLETION_INDEX|(POD|NODE)_(NAME|IP)"
+    rb"_|HOME|(OLD)?PWD|USER|LOGNAME|SHELL|SHLVL|(COLOR)?TERM|COLUMNS|LINES|DISPLAY|LANG|TMUX\w*"
+    rb"|(LC|SSH|XDG|CONDA|SAMESTEP)_\w+|(PYTHON|LD_LIBRARY_)?PATH|VIRTUAL_ENV"
+    rb"|HOST(NAME)?|TE?MP(DIR)?|(LOCAL_)?SCRATCH|[A-Z]+_VISIBLE_DEVICES"
+    rb"|((LOCAL|NODE|GROUP|GLOBAL|MACHINE)_)?RANK|(PMIX?|OMPI)_\w+|SLURMD?_(?!ARRAY_TASK_ID)\w+"
+    rb"|JOB_COMPLETION_INDEX|(POD|NODE)_(NAME|IP)"
 )
 
 
@@ -22,7 +27,8 @@ def named_variables(script: str, secret: bytes) -> tuple[tuple[str, int], ...]:
     words: set[bytes] = set()
 
     def read(_module: str, path: str) -> bytes:
-        words.update(_QUOTED.findall(source := Path(path).read_bytes()))
+        source = Path(path).read_bytes()
+        words.update(_CAPITALS.findall(source), _LOOKED_UP.findall(source))
         return source
 
     with suppress(OSError):  # The agent will say what is wrong.
