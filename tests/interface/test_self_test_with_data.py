@@ -1,5 +1,6 @@
 """The self-test also runs in a job with carried data, and costs none of it."""
 
+import gzip
 import json
 
 import pytest
@@ -43,3 +44,18 @@ def test_no_rank_is_restarted_that_has_unsaved_data(shell, made_in):
     run(shell, "--until", 5, workers=2, code=75)
     assert result(run(shell, workers=2)) == 12
     assert (shell.folder / "starts").stat().st_size == 4
+
+
+@pytest.mark.parametrize("carries", [False, True])
+def test_the_restarted_rank_closes_its_files_before_its_successor_starts(shell, carries):
+    before = """
+        import atexit, gzip
+        seen, log = [], gzip.open(f"rows{os.environb[b'RANK'].decode()}.gz", "at")
+        atexit.register(lambda: (time.sleep(1), log.close()))
+    """
+    loop = "print(n, file=log, flush=True)" + "; seen.append(n)" * carries
+    write(shell, before=before, loop=loop, after="print(seen)")
+    run(shell, "--until", 5, code=75)
+    assert "self-test" in run(shell).err
+    with gzip.open(shell.folder / "rows1.gz", "rt") as rows:
+        assert set(map(int, rows)) == set(range(12))

@@ -175,6 +175,9 @@ class Agent(Process):
         if show_stack:
             self.world.note("eviction", self.address, local_rank)
 
+    def retire(self, local_rank):
+        self.kill(local_rank)
+
     def is_paused(self, local_rank):
         return False
 

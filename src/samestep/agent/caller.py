@@ -40,6 +40,9 @@ class Caller:
         self._dropped = True
         self._leave(_CANNOT_RESTART)
 
+    def retire(self, local_rank: int) -> None:
+        self.kill(local_rank)
+
     def send(self, local_rank: int, message: ToWorker, data: Bytes | None = None) -> None:
         if self._link is not None:
             self._link.send(message, data)

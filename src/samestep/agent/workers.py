@@ -61,6 +61,7 @@ class WorkerProcesses:
         self._children: list[Process] = [self._template]
         self._workers: dict[int, _Worker] = {}
         self._leaving: list[_Worker] = []  # They have been told to exit.
+        self._retiring: dict[int, _Worker] = {}  # So have these, and a successor waits for each.
         self._efforts = Efforts(lambda: {x.pid for x in self._children if x.pid})
         self._notice, self._former = notice, former
         self._spawned_at = time.monotonic()
@@ -88,10 +89,29 @@ class WorkerProcesses:
         standing = retry.NEW if self._member.heartbeats.is_newcomer else retry.SERVED
         pool = {retry.POOL_VARIABLE: standing} if self._member.context.policy.pool else {}
         former = {former_files.VARIABLE: str(self._former.folder)}
-        process.begin(
-            {name: str(value) for name, value in places.items()} | gpus | pool | former,
-            lambda pid: confine(pid, local_rank, self._count, threads=self._threads),
-        )
+
+        def begin(_: object = None) -> None:
+            is_wanted = local_rank in self._workers and self._workers[local_rank].process is process
+            if is_wanted and not process.exited.done():
+                process.begin(
+                    {name: str(value) for name, value in places.items()} | gpus | pool | former,
+                    lambda pid: confine(pid, local_rank, self._count, threads=self._threads),
+                )
+
+        if last := self._retiring.get(local_rank):
+            last.process.exited.add_done_callback(begin)
+        else:
+            begin()
+
+    def retire(self, local_rank: int) -> None:
+        worker = self._retiring[local_rank] = self._workers.pop(local_rank)
+        self._tell_to_exit(local_rank, worker, ExitOrder(Exit.STOPPED, "it is started anew"))
+
+        def forget(_: object) -> None:
+            worker.link.close()
+            self._retiring.pop(local_rank, None)
+
+        worker.process.exited.add_done_callback(forget)
 
     def kill(self, local_rank: int, *, show_stack: bool = False) -> None:
         worker, context = self._workers.pop(local_rank), self._member.context
@@ -124,6 +144,9 @@ class WorkerProcesses:
         Relay.outlet.patience_s = self._member.context.policy.deadline_s
         self._reap_orphans()
         self._see_off()
+        for worker in self._retiring.values():
+            if worker.farewell.is_over(self._member.context.port.now(), self._efforts):
+                worker.process.kill()
         if self._template.exited.done() and time.monotonic() - self._spawned_at > _RETRY_S:
             self._replace_template()
 
@@ -133,6 +156,7 @@ class WorkerProcesses:
 
     async def close(self, exit_order: ExitOrder) -> None:
         self._closing = True
+        self._leaving += self._retiring.values()
         for local_rank, worker in self._workers.items():
             self._send_away(local_rank, worker, exit_order)
         while exit_order.code is not Exit.INTERRUPTED and self._see_off():
@@ -148,13 +172,16 @@ class WorkerProcesses:
             Relay.outlet.catch_up()
 
     def _send_away(self, local_rank: int, worker: _Worker, order: ExitOrder) -> None:
+        self._tell_to_exit(local_rank, worker, order)
+        self._leaving.append(worker)
+
+    def _tell_to_exit(self, local_rank: int, worker: _Worker, order: ExitOrder) -> None:
         context = self._member.context
         known = next(iter(context.local_workers.all[local_rank:]), None)
         failed = order.code not in (Exit.FINISHED, Exit.STOPPED)
         worker.farewell.begin(context.port.now(), known, context.policy.deadline_s, failed=failed)
         worker.process.on_exit = lambda code: None
         worker.link.send(order)
-        self._leaving.append(worker)
 
     def _see_off(self) -> bool:
         """Kills the leaving workers that have had their time. Returns whether any is left."""

@@ -117,6 +117,9 @@ class Workers(Protocol):
     def kill(self, local_rank: int, *, show_stack: bool = False) -> None:
         """Kills the process. The member hears nothing more of it, not even that it has exited."""
 
+    def retire(self, local_rank: int) -> None:
+        """Like `kill`, but the program ends as at a stop, before the next one here begins."""
+
     def is_paused(self, local_rank: int) -> bool:
         """Whether a signal has stopped the process."""
 

@@ -94,7 +94,7 @@ class Directives:
             self._port.disk.share()  # The run can no longer be refused.
         for worker in local_workers.all:
             if worker.rank == directive.restart and worker.step is not None:
-                local_workers.replace(worker)
+                local_workers.replace(worker, is_sound=True)
         if relay:
             self._relay(directive)
         attempt = context.attempt

@@ -161,7 +161,7 @@ class LocalWorkers:
         self.late_metrics = {}  # The leader no longer waits for them.
         self.rewind = False
 
-    def replace(self, worker: Worker, *, show_stack: bool = False) -> None:
+    def replace(self, worker: Worker, *, show_stack: bool = False, is_sound: bool = False) -> None:
         """Replaces the worker, or all of them if it was writing to the state that they share."""
         if self.all[worker.local_rank] is not worker:
             return  # It has just been replaced together with another worker.
@@ -169,7 +169,10 @@ class LocalWorkers:
         for each in list(self.all) if torn else [worker]:
             if each.in_pass or each.backlog:
                 self.cut_short.add(each.rank)
-            self._processes.kill(each.local_rank, show_stack=show_stack and each is worker)
+            if is_sound:
+                self._processes.retire(each.local_rank)
+            else:
+                self._processes.kill(each.local_rank, show_stack=show_stack and each is worker)
             each.drop_errands()
             self.all[each.local_rank] = self._spawn(each.local_rank, each.rank)
 

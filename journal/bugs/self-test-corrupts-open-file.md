@@ -1,0 +1,13 @@
+# A resume's self-test corrupted a rank's open file
+
+**Found by** an independent test of [the self-test for jobs with carried data](self-test-skipped-with-carried-data.md).
+
+**How it showed.** After a stop and a resume with no fault, rank 1's gzip log could not be read past the resume, and the job exited 0. Jobs with no carried data had that before this round.
+
+**Cause.** The self-test killed its worker, so the program closed no file.
+
+**Fix.** That worker is told to exit, as at a stop, and has the same time for it. Its successor begins only once it is gone.
+
+**Test.** `test_the_restarted_rank_closes_its_files_before_its_successor_starts`, in `tests/interface/test_self_test_with_data.py`.
+
+**Cost.** A resume waits for one program's exit. That rank's `finally` blocks and exit handlers run once more.
