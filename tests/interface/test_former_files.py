@@ -1,5 +1,6 @@
 """A rerun that never comes to its loop leaves a finished export as it was."""
 
+import signal
 import sys
 
 import pytest
@@ -10,7 +11,7 @@ from tests.interface.test_no_step_left import LOOP
 
 pytestmark = pytest.mark.slow
 PROGRAM = """
-import os, shutil, sys, numpy as np, samestep
+import os, shutil, time, numpy as np, samestep
 from concurrent.futures import ThreadPoolExecutor
 {imports}
 
@@ -26,8 +27,8 @@ with samestep.join(data, seed=1, global_batch=2, slots=2, state={{"w": w}}) as j
     if job.rank == 0:
         {export}
         open("reached", "w").close()
-    while not os.path.exists("reached"):
-        pass
+    while not os.path.exists("reached") or os.path.exists("hold"):
+        time.sleep(0.02)
 """
 TEXT = "np.savetxt('out/model', w)"
 EXPORTS = {
@@ -73,6 +74,31 @@ def test_so_it_does_with_no_launcher(shell):
     export = finished(shell, "in place", python)
     assert "was put back" in python("a new argument", code=1).err
     assert exported(shell) == export
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT])
+def test_so_does_a_rerun_that_is_stopped_before_its_skip_shows(shell, number):
+    export = finished(shell, "in place", lambda: run(shell, workers=1))
+    (shell.folder / "hold").touch()
+    job = shell.start("run", "--dir", "run", "--workers", 1, "train.py")
+    shell.until((shell.folder / "reached").exists)
+    assert exported(shell) != export
+    job.signal(number)
+    if number == signal.SIGTERM:
+        shell.until(lambda: "stopping" in job.err)
+        (shell.folder / "hold").unlink()
+    shell.until(lambda: job.process.poll() is not None)
+    assert job.process.returncode in ((0, 75) if number == signal.SIGTERM else [130])
+    assert exported(shell) == export
+
+
+def test_what_a_second_start_writes_with_the_last_state_stands(shell):
+    write(shell, inside="np.savetxt('model', state['w'], '%d'); assert not job.restarted")
+    edit(shell, LOOP, f"{LOOP[:-1]} if not job.restarted else ():")
+    run(shell, workers=1)
+    (model := shell.folder / "model").write_text("an older one")
+    run(shell, workers=1, code=1)
+    assert model.read_text().split() == ["12", "12"]
 
 
 def test_what_a_program_writes_on_its_way_to_the_loop_stands(shell):

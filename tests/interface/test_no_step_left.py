@@ -172,6 +172,14 @@ def test_a_program_that_skips_its_loop_and_needs_both_states_keeps_its_export(sh
     assert exported(shell) == ["12", "12"]
 
 
+def test_it_may_fill_a_copy_anew(shell):
+    write(shell, inside=f"out[:] = state['w']\nw = out; {SAVE}")
+    edit(shell, LOOP, f"out = state['w'].copy()\n    {LOOP[:-1]} if not {OWN_FILE} else ():")
+    for _ in range(2):
+        run(shell, workers=1)
+        assert exported(shell) == ["12", "12"]
+
+
 def test_but_it_may_keep_a_view_of_the_state_and_what_it_only_prints_or_replaces(shell):
     above = "w, shown, score = state['w'][:], int(state['w'][0]), float(state['w'][0])"
     write(shell, inside=f"print(shown); score = 0; w = w + score; {SAVE}")

@@ -220,12 +220,13 @@ class Agent:
 
     def _settle_former_files(self, exit_order: ExitOrder) -> None:
         """A job that has gone on without this machine may have written them anew."""
-        has_failed = exit_order.code in (Exit.FAILED, Exit.USAGE, Exit.MISMATCH)
-        if has_failed and not exit_order.reason.startswith(TURNED_AWAY):
+        goes_on = exit_order.reason.startswith((TURNED_AWAY, DEPARTURE))
+        goes_on |= exit_order.code in (Exit.FINISHED, Exit.UNAVAILABLE)
+        if goes_on or self._member.heartbeats.enlisted:
+            self._former.clear()
+        else:
             for line in self._former.put_back():
                 log.warning("%s", line)
-        else:
-            self._former.clear()
 
     async def _close_disk(self, exit_order: ExitOrder) -> None:
         """A disk that hangs must not keep the agent. Cutting a write leaves only a draft."""

@@ -6,6 +6,7 @@ Each coordinator and each agent is a process of its own, and they talk over the 
 import asyncio
 import os
 import socket
+import sys
 from contextlib import ExitStack, suppress
 from dataclasses import replace
 from itertools import chain, count
@@ -23,6 +24,7 @@ from samestep.launcher.run_folder import RunFolder
 from samestep.launcher.supervisor import RunResult, Service, Supervisor
 from samestep.launcher.unreadable import coordinators_to_start
 from samestep.storage.checkpoints import FOLDER, Checkpoints
+from samestep.storage.former_files import PREFIX, FormerFiles
 from samestep.storage.rollback_guard import remove_note
 from samestep.storage.run_files import Note
 from samestep.storage.tenancy import require_own_shared
@@ -30,6 +32,7 @@ from samestep.system import seals
 from samestep.system.linux import die_with
 from samestep.transport.access import read_secret
 
+_FORMER_FILES = f"agent-*/{PREFIX}*"
 _MOST_BLANKS = 128  # Each takes one of the launcher's descriptors until it is used.
 _POLL_S = 0.1  # How often the leader is asked for the job's status.
 
@@ -81,7 +84,13 @@ def run_job(
         if options.caller is not None:
             die_with(os.getppid())
             return _CallersJob(commands, fresh=fresh, spares=0).supervise()
-        return _WholeJob(commands, fresh=fresh, spares=spares).supervise()
+        earlier = set(home.path.glob(_FORMER_FILES))
+        end = _WholeJob(commands, fresh=fresh, spares=spares).supervise()
+        if end.code is Exit.INTERRUPTED:  # The agents were killed, and so could not do this.
+            kept = map(FormerFiles, set(home.path.glob(_FORMER_FILES)) - earlier)
+            for line in chain.from_iterable(each.put_back() for each in kept):
+                print(f"samestep: {line}", file=sys.stderr)
+        return end
 
 
 def _users_secret() -> bytes | None:

@@ -1,8 +1,8 @@
 """Keeps the files that a restarted program writes over before its loop, and puts them back.
 
 Until its loop such a program has the job's first state, and nothing can tell for sure whether it
-will come to that loop. A worker keeps each file before it goes. If the job then fails before any of
-the machine's workers has come to the loop, the agent puts the files back, once those are dead.
+will come to that loop. A worker keeps each file before it goes. If the job fails or stops before
+any of the machine's workers has come to the loop, the agent puts the files back once they are dead.
 This module imports only the standard library.
 """
 
@@ -15,6 +15,7 @@ from hashlib import blake2b
 from pathlib import Path
 
 VARIABLE = "SAMESTEP_FORMER_FILES"
+PREFIX = "former-"
 _CLOSED = "closed"
 
 
@@ -25,16 +26,16 @@ class FormerFiles:
     @classmethod
     def of_agent(cls, home: Path) -> "FormerFiles":
         """What an earlier agent has left may be out of date, or may have come from a stranger."""
-        for each in home.glob("former-*"):
+        for each in home.glob(f"{PREFIX}*"):
             cls(each).clear()
-        return cls(home.absolute() / f"former-{os.urandom(8).hex()}")
+        return cls(home.resolve() / f"{PREFIX}{os.urandom(8).hex()}")
 
     def keep(self, path: str, *, older_than: float, in_place: bool) -> None:
         """The first version wins. One that has changed since that time may be another rank's work.
 
         `in_place` means that its bytes may be about to change, and not only its name.
         """
-        kept = self.folder / blake2b(os.fsencode(path), digest_size=16).hexdigest()
+        kept = self._place_of(path)
         draft = kept.with_suffix(f".{os.getpid()}")
         with suppress(OSError):
             before = os.lstat(path)
@@ -49,6 +50,10 @@ class FormerFiles:
                     kept.with_suffix(".path").symlink_to(path)
             finally:
                 draft.unlink(missing_ok=True)
+
+    def forget(self, path: str) -> None:
+        with suppress(OSError):
+            self._place_of(path).with_suffix(".path").unlink()
 
     def close(self) -> None:
         """A worker has come to its loop, so what the program has written stands."""
@@ -80,6 +85,9 @@ class FormerFiles:
 
     def clear(self) -> None:
         shutil.rmtree(self.folder, ignore_errors=True)
+
+    def _place_of(self, path: str) -> Path:
+        return self.folder / blake2b(os.fsencode(path), digest_size=16).hexdigest()
 
     @property
     def _is_closed(self) -> bool:

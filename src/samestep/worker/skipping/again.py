@@ -3,7 +3,7 @@
 import os
 import sys
 from collections.abc import Callable
-from typing import NoReturn
+from typing import ClassVar, NoReturn
 
 from samestep.worker.ending import be_replaced
 from samestep.worker.start import own_job, restart
@@ -15,7 +15,10 @@ _VARIABLE = "SAMESTEP_SKIPS_LOOP"
 class SecondStart:
     """For a worker that has no step left. The launch's log has a mark for each change of mind."""
 
+    current: ClassVar["SecondStart"]
+
     def __init__(self, step: int, rank: int) -> None:
+        SecondStart.current = self
         self._log = Program.running.sources if Program.running else None
         self._name = f"rank {rank} starts again at step {step}"
         if self._log:

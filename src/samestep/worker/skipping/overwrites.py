@@ -16,6 +16,7 @@ from typing import Any
 from samestep.storage.former_files import VARIABLE, FormerFiles
 from samestep.system import audit
 from samestep.system.late_imports import around_import
+from samestep.worker.skipping.again import SecondStart
 from samestep.worker.start.patches import Patches
 from samestep.worker.start.program import Program
 
@@ -45,7 +46,7 @@ class Overwrites:
             atexit.register(self.end, has_failed=True)
         else:
             return
-        self._former = FormerFiles(Path(folder))
+        self._former = FormerFiles(Path(folder).resolve())
         audit.listen(("open", "os.rename", "os.remove"), self._hear)
         for module, name in _NATIVE_WRITERS.items():
             self._patches.around(module, name, self._saving)
@@ -102,5 +103,9 @@ class Overwrites:
             # A file that is opened is written through a link, and one that is renamed replaces it.
             above, name = os.path.split(os.path.realpath(path) if in_place else path)
             path = os.path.join(os.path.realpath(above), name)
-            if not (path.startswith(f"{former.folder}/") or "/__pycache__/" in path):
+            if path.startswith(f"{former.folder}/") or "/__pycache__/" in path:
+                return
+            if SecondStart.current.skips:  # It has the last state, so what it writes stands.
+                former.forget(path)
+            else:
                 former.keep(path, older_than=self._since, in_place=in_place)

@@ -1,0 +1,13 @@
+# Draining rank 0's machine of three ended a job with exit 2
+
+**Found by** an independent test of [the fix for a stale rank](kept-rank-stale-after-shrink.md), which caused it.
+
+**How it showed.** A long job had data that no checkpoint holds, and `if job.rank == 0: print(...)` before its loop.
+
+**Cause.** The new rank 0 was started again. That left one worker with the state, and the replay that must match it lacked the data.
+
+**Fix.** A read does not count if it only enters a `print`, or decides whether one is made.
+
+**Test.** `tests/worker/test_first_rank.py`, and the reproduction.
+
+**What is left.** Such a job still exits 2 if it may have kept its rank, and names `--recover origin`. Without the new start it could finish with no export, so that stays.
