@@ -19,6 +19,6 @@ The first three rows are a review's, on its grid of 240 programs. The last is `t
 
 In the tests' stand-in runtime, a save of a short list and an array took 4.5 ms of CPU time, for 2.5 ms in version 0.5. Beside 20,000 unchanged records it took 133 ms for 148. Each is the median of 8 saves in one run, on a busy machine.
 
-Still not restored, and not named: a path that is cached by hand, an attribute that cannot be saved on a library's object in `state`, native state at a shrink, and the sharing of an item that lies deeper than a long container's first level.
+It first left four things silent, which are mended: [a path that is cached by hand](bugs/cached-path-sends-fork-to-parents-folder.md), [an attribute of a library's object](bugs/librarys-attribute-dropped.md), [native state at a shrink](bugs/shrink-drops-native-state.md) and [a deep item](bugs/deep-item-restored-as-a-copy.md).
 
-Two attempts failed. Counting all of a library's object as its rank's own refused a shrink for a tokenizer's truncation, so native states are left out. Counting a bar's two `yield`s as one did not make the ranks agree until its two loops had one key.
+Two attempts failed. Counting all of a library's object as its rank's own refused a shrink for a tokenizer's truncation, so that and its padding are left out. Counting a bar's two `yield`s as one did not make the ranks agree until its two loops had one key.

@@ -13,7 +13,9 @@ A later independent test did the same with a count that begins at step 2.
 
 **Cost.** The job loses its audits even if the line that adds never runs. Undoing a repeat's changes was not built: undoing only a part of a cache would break a correct program.
 
-**What is left.** A tally that a library's code advances, and one whose value only decides calls with no result.
+**A library's count** is a tally too, if its Python source shows it: a method that adds to its object, or a plain function that sets its module's globals. `tests/state/test_library_code.py` has both.
+
+**What is left.** A tally in C, or in an object that holds more than data. Only ending all audits would cover that. And one whose value only decides calls with no result.
 
 **Test.** `test_no_audit_advances_a_tally`, in `tests/state/test_tallies.py`.
 

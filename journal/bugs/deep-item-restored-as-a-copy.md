@@ -1,11 +1,13 @@
-# An item deep in a long container is restored as a copy
+# An item deep in a long container was restored as a copy
 
-**Open.** It was found by reading the code of [the whole restore](../whole-restore.md).
+**Found by** reading the code of [the whole restore](../whole-restore.md).
 
-**How it shows.** A pass keeps `x = rows[500]["seen"]`, where `rows` has over 1,000 items and is unchanged at the checkpoint. After a resume, a change through `x` does not reach `rows`. Nothing is named.
+**How it showed.** A pass kept `x = rows[500]["seen"]`, where `rows` had over 1,000 items and was unchanged. After a resume, a change through `x` did not reach `rows`.
 
-**Cause.** Only the first level of such a container is indexed by identity.
+**Cause.** Only the first level of such a container was indexed by identity.
 
-**Why it stays.** A full index would visit each record of a corpus in Python at every checkpoint. It was not tried.
+**Fix.** The digest of a container already gathers the addresses in it. `bulk_items.py` keeps them for one search, and looks for a path only when a change holds one of them.
 
-**Test.** `tests/open/test_deep_sharing.py`.
+**Cost, and what is left.** A save holds a table of those addresses. A program that keeps a deep item pays a walk in Python down to its level. Neither was timed.
+
+**Test.** `tests/state/test_deep_sharing.py`.

@@ -54,3 +54,6 @@ The three open rows above are mended: [a rank whose code may make such a change 
 - It lies behind an option that is off as the loop begins, and that a library turns on, as `parse_args(line, args)` does. So it is with `args.__init__` and `globals()`. 27 other ways to turn on or test an option were tried, and all were foreseen.
 
 `tests/open/test_late_data.py` has the first, and `tests/state/test_foresight.py` the last. Both are expected to fail. The others are known from the code alone.
+
+Three more forms are now foreseen: NumPy's functions that write into their first argument, such as `np.put`, any `out=`, and a test of the host's name. Each is in `tests/state/test_foresight.py`.
+No list has every such call. The expected failure now uses `np.add(seen, n, seen)`, which only NumPy's own code tells from a call that reads.

@@ -1,6 +1,6 @@
 # A flag is restored without its call's effect, if the source makes that call look harmless
 
-**Open.** It is what [the reader of effects](unseen-data-lost-at-resume.md#what-the-source-shows) misses. 0.4.0 saw the flag, and replayed or refused.
+**Mended in part.** It is what [the reader of effects](unseen-data-lost-at-resume.md#what-the-source-shows) misses. 0.4.0 saw the flag, and replayed or refused.
 
 **How it shows.** A resume restores the flag, so the call is not made again, and nothing is named as lost. If training depends on what the call did, the job exits 0 with another model.
 
@@ -9,6 +9,8 @@
 | A setting of a listed package, whose result is used, as in `old = os.nice(1)` | A function with no setter's name is taken to be called for its result |
 | `update` or the like, on an object whose origin the source does not show, such as a lambda's argument | It is taken for the method of a dict or a set |
 
-A call that only a `break` skips is now named. The two above are not: nothing in the source tells them from arithmetic or a dict's method, so naming them would refuse most programs that keep a best loss.
+These are now named: a call that only a `break` skips, `os.nice` and four more settings of Python's, a function whose name begins with `patch`, and a method of a lambda's argument, where `map` or the like shows its items.
 
-**Test.** `test_each_call_behind_a_flag_is_named_as_lost`, in `tests/open/test_misread_source.py`.
+The two rows stay for other names and other origins. The program's source does not tell them from arithmetic or a dict's method, so naming them all would refuse most programs that keep a best loss.
+
+**Tests.** `tests/state/test_misread_source.py`. `tests/open/test_misread_calls.py` is expected to fail.

@@ -1,9 +1,13 @@
-# A best score from an unlisted library refuses a resume
+# A best score from an unlisted library refused a resume
 
-**Open.** An independent test of carried data found it.
+**Found by** an independent test of carried data.
 
-**How it shows.** A carried counter decides when `scores.corpus_bleu()` is called, and the result goes into `best`. A long job exits 2 at its resume, and names the call.
+**How it showed.** A carried counter decided when `scores.corpus_bleu()` was called, and the result went into `best`. A long job exited 2 at its resume.
 
-**Cause.** An unknown library's call passes only if its result ends in output.
+**Cause.** An unknown library's call passed only if its result ended in output. The program's source does not tell it from `x = [c.srand(7)]`.
 
-**Why it stays.** The source does not tell this call from `if not x: x = [c.srand(7)]`, whose effect is lost. Passing it would trade a refusal for a wrong model, so no fix was tried. Put the call in a function with `samestep_scratch = True`.
+**Fix.** The library's source does. `library_code.py` passes a Python function that reads only plain globals, stores nothing, and calls only arithmetic and other such functions.
+
+**Cost, and what is left.** A score that makes objects, calls C or uses another module is still refused, and most large libraries do. Put its call in a function with `samestep_scratch = True`.
+
+**Test.** `tests/state/test_library_code.py`.

@@ -1,11 +1,13 @@
-# A checkpoint of 0.5.0 that lacks data is restored all the same
+# A checkpoint of 0.5.0 that lacked data was restored all the same
 
-**Open.** An independent test of upgrades found it.
+**Found by** an independent test of upgrades.
 
-**How it shows.** 0.5.0 stops a job that has `losses = [update(x) for x in steps]`, or a list of DataFrames. This version resumes it without the earlier items, as 0.5.0 would, and exits 0. It names the DataFrames, and not the comprehension.
+**How it showed.** 0.5.0 stopped a job that had `losses = [update(x) for x in steps]`, or a list of DataFrames. This version resumed it without the earlier items, and exited 0.
 
-**Cause.** 0.5.0 did not save those. Its checkpoint has no trace of the first, and lists the second together with threads and futures, which need nothing.
+**Cause.** 0.5.0 did not save those. Its checkpoint has no trace of the first, and lists the second together with threads and futures.
 
-**Why it stays.** Counting either as lost would refuse long jobs that 0.5.0 resumes rightly: one with a list of futures, or with a comprehension whose result is dropped. A replay for short jobs alone was not tried. Give `--recover origin` at the first resume.
+**Fix.** `state/outside/older.py` finds in the program what such a checkpoint would lack, and the job exits 2 with its name. A listed name passes only if the source gives it nothing but sinks. Carried data has format version 2. A checkpoint may have no such data at all, so the ledger's `StateCheck` also says which release made it.
 
-**Test.** `tests/open/test_older_gaps.py`.
+**Cost, and what is left.** The data is not in the file, so only a replay can bring it back. Even a short job must be given `--recover origin`. A sink that a function of the program's returns is refused too.
+
+**Test.** `tests/state/test_older_carried_data.py`.

@@ -162,3 +162,10 @@ JAX's settings are compared and not restored, since arrays that depend on them a
 | A correct program that is refused | An unlisted library behind a counter, unless [it only gets output](output-taken-for-a-lost-effect.md), or two attributes with one name |
 
 **Tests.** `tests/state/test_lost_effects.py`, and on real processes `tests/interface/test_data_in_libraries.py`.
+
+## A library's plain functions
+
+`library_code.py` reads the source of an unlisted library's function that the running code names. If a call can leave nothing but plain values in its module's globals, those are carried data.
+An object that is only called is searched too, if its `__call__` adds to it. `tests/state/test_library_code.py` has the cases.
+
+The globals of any other function stay unseen. One may be a flag that says a call into C has been made, and restoring it alone would skip that call. The expected failure with `calendar` stands.

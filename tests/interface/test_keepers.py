@@ -179,3 +179,14 @@ def test_rows_beside_timings_outlast_a_kill(shell):
     loop = "log['took'].append(time.time()); note('n', n)\nif (n, job.rank) == (7, 0): die_once()"
     write(shell, before=before, loop=loop, after="print(log['n'])")
     assert f"[rank 0] {WHOLE}" in run(shell, workers=3).out
+
+
+def test_a_shrink_does_not_drop_the_tokens_that_a_rank_has_added(shell):
+    pytest.importorskip("tokenizers")
+    before = """
+        from tokenizers import Tokenizer, models
+        tokenizer = Tokenizer(models.WordLevel({"a": 0}, "a"))
+    """
+    write(shell, before=before, loop="tokenizer.add_tokens([f'of{job.rank}'])")
+    run(shell, "--until", 6, workers=3, code=75)
+    assert "would lose what rank 2 has in `tokenizer`" in run(shell, workers=2, code=2).err

@@ -65,8 +65,9 @@ def test_one_nan_is_named_with_its_step(shell, name, index, step):
             "first.register_buffer('bank', torch.zeros(1, 1), persistent=False)",
             "first.bank = torch.cat([first.bank, x]); x = x - first.bank.mean()",
         ),
+        ("seen = {}", "seen[len(seen)] = 0; x = x * (len(seen) > 25)"),
     ],
-    ids=["in place", "only grows"],
+    ids=["in place", "only grows", "acts late"],
 )
 def test_an_unsaved_value_that_feeds_the_loss_stops_the_job_after_a_kill(shell, before, forward):
     message = stop_message(shell, {"before": before, "forward": forward, "update": KILL}, code=4)

@@ -55,6 +55,16 @@ def test_a_bar_that_counts_from_the_first_step_begins_anew(program):
     program.write(before, "bar.update(); see(job.first_step + bar.n)").assert_resumes()
 
 
+@pytest.mark.parametrize(
+    "arguments", ["total=9", "total=9, initial=start", "total=9 - start", "desc=str(start)"]
+)
+def test_a_bar_is_restored_beside_another_use_of_the_first_step(program, arguments):
+    pytest.importorskip("tqdm")
+    before = "from tqdm import tqdm; tqdm.monitor_interval = 0"
+    joined = f"start = job.first_step; bar = tqdm({arguments})"
+    program.write(before, "bar.update(); see(bar.n, bar.total)", joined=joined).assert_resumes()
+
+
 HANDLERS = {  # Each with the flag that it sets.
     "a global": ("def f(): global flag; flag = True", "globals().get('flag')"),
     "a cell": (

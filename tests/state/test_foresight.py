@@ -17,6 +17,8 @@ SEEN = {  # The code before the loop, in it, and what rank 0 may change.
     "a default": ("d = collections.defaultdict(list)", f"if {LATE}: d[n].append(n)", "d"),
     "a new attribute": ("args = argparse.Namespace()", f"if {LATE}: args.best = n", "args.best"),
     "an alias": (ROWS, f"if {LATE}:\n  mine = rows\n  mine.append(n)", "mine"),
+    "by NumPy": ("a = np.zeros(1)", f"if {LATE}: np.put(a, 0, n)", "a"),
+    "an output": ("a = np.zeros(1)", f"if {LATE}: np.add(a, 1, out=a)", "a"),
     "a heap": (ROWS, f"if {LATE}: heapq.heappush(rows, n)", "rows"),
     "an iterator": ("it = itertools.cycle('ab')", f"if {LATE}: print(next(it))", "it"),
     "a generator": ("rng = np.random.default_rng(0)", f"if {LATE}: print(rng.random())", "rng"),
@@ -145,3 +147,8 @@ def test_or_if_a_library_may(program):  # noqa: F811
     turn = "if n == 98: parser.parse_args(['-k1'], args)"
     program.write(before, f"{turn}\nif args.k and {LATE}: rows.append(n)")
     assert foreseen(program, 0) == {"rows"}
+
+
+def test_a_change_on_one_host_is_foreseen_on_any_rank(program):  # noqa: F811
+    program.write(ROWS + "import socket", "if socket.gethostname() == '-': rows.append(n)")
+    assert program.run().carried.foreseen(1, 2) == {"rows"}

@@ -183,7 +183,6 @@ def test_a_call_on_which_training_may_depend_is_named(program, stand_ins, case):
     assert [name for name in unsaved if name.startswith("the effect of `")]
 
 
-@pytest.mark.xfail(strict=True, reason="unseen-data-lost-at-resume")
 def test_so_is_a_patch_whose_result_is_printed(program, stand_ins):
     stand_ins(before := "import unknown; x = 0")
     run = program.write(before, "if not x: print(unknown.patch_torch()); x = 1").run()

@@ -1,9 +1,10 @@
-"""The carried data that version 0.5.0 saved is restored whole."""
+"""The carried data that version 0.5.0 saved is restored whole, and what it lacks is named."""
 
 import msgspec
 import pytest
 
-from tests.state.test_restored_data import program
+from samestep.core.carried import OLDER
+from tests.state.test_restored_data import HELD, program
 from tests.state.written.loads import FILE, PROGRAMS
 
 __all__ = ["program"]
@@ -20,3 +21,69 @@ def test_a_program_goes_on_with_it(program, case, request, monkeypatch):
     for first, run in (3, resumed), (5, program.run(resumed, 5)):
         assert not run.carried.lost
         assert run.seen == {n: x for n, x in unbroken.seen.items() if n >= first}
+
+
+def older(left):
+    return b"\1" + msgspec.msgpack.encode([0, [], [], left])
+
+
+def test_what_a_comprehension_had_gathered_is_named(program):
+    unbroken = program.write("", "see([n for n in steps])", "_ in [0]", HELD).run()
+    (name,) = program.run(unbroken, 3, saved=[]).carried.lost
+    assert name.startswith(f"{OLDER}the statement in line")
+    assert not program.run(unbroken, 3).carried.lost
+
+
+def test_a_comprehension_that_is_dropped_lacks_nothing(program):
+    unbroken = program.write("", "[see(n) for n in steps]", "_ in [0]", HELD).run()
+    assert not program.run(unbroken, 3, saved=[]).carried.lost
+
+
+@pytest.mark.parametrize(
+    ("line", "lacking"), [("k += f()", 1), ("k = k + f()", 1), ("k = f() + k", 0)]
+)
+def test_an_operand_that_was_read_before_the_wait_is_named(program, monkeypatch, line, lacking):
+    monkeypatch.setenv("SAMESTEP_TRUST", "1")
+    unbroken = program.write(
+        "k = 0\ndef f(): return next(steps, 0)", line, "_ in range(9)", HELD
+    ).run()
+    resumed = program.run(unbroken, 3, saved=[b"\1" + unbroken.data[3][1:]])
+    assert len(resumed.carried.lost) == lacking
+
+
+@pytest.mark.parametrize(
+    ("inside", "is_lost"),
+    [
+        ("x.append(table(n))", True),
+        ("x.append(threading.Thread()); x += [table(n)]", True),
+        ("x.append(threading.Thread())", False),
+    ],
+)
+def test_what_it_left_out_is_named_unless_it_is_a_sink(program, inside, is_lost):
+    before = "left_out = []; table = str"
+    unbroken = program.write(before, inside.replace("x", "left_out")).run()
+    lost = program.run(unbroken, 3, saved=[older(["left_out"])]).carried.lost
+    assert list(lost) == [f"{OLDER}`left_out`"] * is_lost
+
+
+OUT_OF_STEP = {
+    "a bar": (
+        "from tqdm import tqdm; tqdm.monitor_interval = 0; x = tqdm(total=9)",
+        "x.update(); see(x.n)",
+    ),
+    "a callback": ("x = []; dict(on_metrics=x.append)", "x += [n]"),
+    "groups": (
+        "x = 0",
+        "for n in group: x += n",
+        "_, group in itertools.groupby(job.steps(), bool)",
+    ),
+}
+
+
+@pytest.mark.parametrize("case", OUT_OF_STEP)
+def test_what_it_saved_without_its_place_is_named(program, monkeypatch, case):
+    pytest.importorskip("tqdm")
+    monkeypatch.setenv("SAMESTEP_TRUST", "1")
+    unbroken = program.write(*OUT_OF_STEP[case]).run()
+    resumed = program.run(unbroken, 3, saved=[b"\1" + unbroken.data[3][1:]])
+    assert [name for name in resumed.carried.lost if name.startswith(f"{OLDER}`x")]

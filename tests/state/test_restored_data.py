@@ -50,6 +50,7 @@ class Job:
         if run.snapshot is not None:
             self.state.restore(run.snapshot)
         place = dict(rank=run.rank, size=run.size, step=run.first, program=run.program)
+        place["job"] = run.job
         place["reads"] = lambda: reached_by(self.function)
         run.carried = Carried(values, run.saved, preamble=self.preamble, **place)
         for run.step in range(run.first, 9):
@@ -88,7 +89,7 @@ class Program:
         run = SimpleNamespace(first=first, rank=rank, size=size, seen={}, data={}, states={})
         run.program, run.unseeded = hash(self._path.read_text()), names.pop("unseeded", False)
         run.samestep_scratch, run.snapshot = True, parent and parent.states[first]
-        run.unsaved = {}
+        run.unsaved, run.job = {}, names.pop("job_id", "first")
         run.saved = ([parent.data[first]] if parent else []) if saved is None else saved
         ours = {"__name__": "samestep.stand_in", "run": run, "np": np}
         ours |= {each.__name__: each for each in (State, Preamble, Carried, reached_by)}
@@ -802,5 +803,5 @@ def test_loading_imports_nothing_and_makes_only_data(program, node, monkeypatch)
 
 
 def test_a_later_format_is_refused(program):
-    with pytest.raises(DataError, match="format version 2"):
-        program.run(program.write().run(), 3, saved=[b"\2"])
+    with pytest.raises(DataError, match="format version 3"):
+        program.run(program.write().run(), 3, saved=[b"\3"])

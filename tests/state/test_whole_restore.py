@@ -403,3 +403,23 @@ def test_a_file_in_a_cache_may_have_moved(program, tmp_path):
     (tmp_path / "a.npy").rename("b.npy")
     resumed = program.run(unbroken, 3, PATH="b.npy")
     assert (resumed.carried.lost, resumed.seen[8]) == ({}, unbroken.seen[8])
+
+
+LIBRARYS = "import torch; m = state['m'] = torch.nn.Identity(); m.k = 0\n"
+
+
+def test_what_cannot_be_saved_on_a_librarys_layer_is_named(program):
+    pytest.importorskip("torch")
+    inside = "m.k += 1\nif n == 1: m.rest = (k for k in range(9))\nsee(m.k)"
+    unbroken = program.write(LIBRARYS, inside).run()
+    resumed = program.run(unbroken, 3)
+    assert list(resumed.carried.lost) == ["m.rest"] and resumed.seen[8] == unbroken.seen[8]
+
+
+def test_a_scheduler_that_a_pass_makes_leaves_nothing_unsaved(program):
+    pytest.importorskip("torch")
+    before = "o = state['o'] = torch.optim.SGD([torch.nn.Parameter(torch.zeros(1))])"
+    inside = "if n == 1: torch.optim.lr_scheduler.StepLR(o, 1)\nsee(n)"
+    program.write(
+        LIBRARYS + before + "; state['p'] = o.param_groups[0]['params'][0]", inside
+    ).assert_resumes()

@@ -11,6 +11,8 @@ WAIT = "the line at which the program waits for a step"
 GATHERED = "what a call such as sum() or list() has gathered from the passes"
 BESIDE_FIRST = "the count that is computed with `job.first_step`, "  # Before its name.
 UNKNOWN_PYTHON = "the variables and loops of this version of Python"
+# Before what a checkpoint lacks if that version wrote it. Only the ledger may know whether it did.
+OLDER = "what version 0.5 did not save of "
 READ = "(read)"  # Among the names if the step function can reach data that a pass has changed.
 ALL_STEPS = 2**63 - 1  # For data that lacks what every pass so far has done.
 # A worker that has carried nothing gives this, and the step at which it began, in decimal.

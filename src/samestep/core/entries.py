@@ -269,6 +269,7 @@ class StateCheck(Record, frozen=True):
     last_keepers: dict[str, int] = {}
     needed: tuple[int, ...] = ()  # and, in that order, the highest with a value of its own.
     pieces: int = 0  # A digest of the sharded state. Zero: not recorded, as up to 0.5.
+    names_all: bool = False  # Whether `unsaved` has all that a checkpoint lacks, as after 0.5.
 
     @property
     def whole(self) -> int:

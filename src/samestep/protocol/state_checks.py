@@ -36,6 +36,7 @@ class StateChecks:
         self.bare = 0  # The last step at which a search had yet to find any of that,
         self.clear_from: int | None = None  # and the step from which none has found any more.
         self.unjudged: set[str] = set()  # Those that only a release up to 0.3 has named.
+        self.older = 0  # The last step whose state a release up to 0.5 has recorded.
         self.left_behind: list[str] = []  # What was `unsaved` in the job of which this is a fork.
         self._outdated = False  # Whether the names are those of a program that has been edited.
         self.nans: list[TurnedNan] = []
@@ -106,6 +107,8 @@ class StateChecks:
             self.saved = [x for at, x in enumerate(both) if at < _MOST_SAVED or x == READ]
 
     def _note_carried(self, step: int, state: StateCheck, *, is_judged: bool) -> None:
+        if not state.names_all:
+            self.older = max(self.older, step)
         if self._outdated:
             self.saved, self.unsaved, self._outdated = [], [], False
         named = [name for name in state.unsaved if not name.startswith(HARMLESS)]

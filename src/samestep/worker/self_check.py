@@ -19,6 +19,7 @@ from samestep.worker.function_digests import reached_by
 from samestep.worker.glance import Glance
 from samestep.worker.leaving.signals import handlers_that_ran
 from samestep.worker.metrics import as_metrics, as_text, check_name
+from samestep.worker.seen import seen
 from samestep.worker.start.environment import own_files
 from samestep.worker.step import Step
 from samestep.worker.tripwire import Tripwire
@@ -101,6 +102,7 @@ class SelfCheck:
             links=self._state.links,
             size=self._size,
             handlers=handlers_that_ran,
+            job=str(seen.job),
         )
         self._lost, self._rank = self._carried.lost, rank
         if any(saved):

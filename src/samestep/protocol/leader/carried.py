@@ -16,7 +16,7 @@ See journal/foresight.md.
 from collections.abc import Collection, Iterable, Sequence
 from itertools import takewhile
 
-from samestep.core.carried import MADE, READ, listed, remedy_for_effects
+from samestep.core.carried import MADE, OLDER, READ, listed, remedy_for_effects
 from samestep.core.entries import Machine, Policy, Recover, StateSource
 from samestep.core.errors import Exit
 from samestep.core.keepers import of_higher_ranks
@@ -170,6 +170,9 @@ def check_restore(history: History, policy: Policy, findings: Findings) -> list[
     # gone on from these, so they lacked nothing, or the user accepted that.
     whole = history.resumed_from - {history.view.start if history.view else 0}
     names = [x for x, step in findings.lost.items() if step > whole_up_to and step not in whole]
+    is_restore = (view := history.view) and view.source is not StateSource.LIVE
+    if not (is_restore and view and 0 < view.start <= history.checks.older):
+        names = [name for name in names if not name.startswith(OLDER)]
     if (made := [x for x in names if x.startswith(MADE)]) and _refuses(policy):
         raise MustHalt(
             Exit.USAGE,

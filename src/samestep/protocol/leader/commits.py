@@ -86,6 +86,7 @@ def _found_state(tally: Tally, history: History) -> StateCheck:
         last_keepers={name: each.last for name, each in found.keepers.items()},
         needed=tuple(each.last_needed for each in found.keepers.values()),
         pieces=tally.pieces_digest,
+        names_all=True,
     )
 
 

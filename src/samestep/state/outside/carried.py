@@ -32,7 +32,7 @@ from samestep.core.carried import (
 )
 from samestep.core.entries import digest_of
 from samestep.core.keepers import REST
-from samestep.state.outside import modules
+from samestep.state.outside import modules, older
 from samestep.state.outside.census import Census, Known, Path
 from samestep.state.outside.changes import Change, Reads, Search
 from samestep.state.outside.effects.lost import LostEffects
@@ -45,9 +45,11 @@ from samestep.state.outside.judge import Judge
 from samestep.state.outside.kinds import is_a
 from samestep.state.outside.links import Links, as_text
 from samestep.state.outside.loop_places import places_of_loop
+from samestep.state.outside.made_texts import MadeTexts
 from samestep.state.outside.parts import running
 from samestep.state.outside.parts.base import Elements
-from samestep.state.outside.parts.held import NATIVE, find_held, is_held
+from samestep.state.outside.parts.held import NATIVE, Bar, find_held, is_held, without_settings
+from samestep.state.outside.parts.process import codes_in
 from samestep.state.outside.preamble import Preamble, is_record
 from samestep.state.outside.relative import FirstStep, prints_in
 from samestep.state.outside.restoring import (
@@ -55,6 +57,7 @@ from samestep.state.outside.restoring import (
     Finder,
     Load,
     Restore,
+    Share,
     is_load,
     read_load,
     share_of,
@@ -75,7 +78,7 @@ class Carried:
     The loop begins at `step`. `saved` has what `save` gave on each rank, for that step.
     `firsts` are the state's values at `join`, and `links` are those of the worker that it copied.
     `program` is a digest of the source, and `reads` says what the step function can reach.
-    `handlers` gives those of the signals that have come.
+    `handlers` gives those of the signals that have come. `job` is the job's id.
     """
 
     def __init__(
@@ -92,6 +95,7 @@ class Carried:
         reads: Callable[[], Reads] = Reads,
         size: int = 1,
         handlers: Callable[[], Iterable[Any]] = tuple,
+        job: str = "",
     ) -> None:
         self.names: tuple[str, ...] = ()  # What a checkpoint would hold,
         self.unsaved: tuple[str, ...] = ()  # and what it would lack.
@@ -111,7 +115,7 @@ class Carried:
         sampler = Sampler(Saved(values))
         self._first_step, self._size, self._lock = FirstStep(), size, threading.RLock()
         self._relative = self._first_step.counts
-        self._held = find_held(stack_of(find_roots(self._relative, {})[0]))
+        self._held = find_held(stack_of(find_roots(self._relative, {})[0]), self._first_step)
         self._effects = LostEffects(self._held)
         roots, covered = find_roots(self._relative, self._held)
         frames = {key: x.value for key, x in roots.items() if type(x.kind) is running.Frame}
@@ -122,13 +126,20 @@ class Carried:
         ]
         reached = self._census.take([(roots[x].value, known[x]) for x in roots], sampler, covered)
         self._links = Links(self._census, reached, [*firsts, *sampler.saved.by_name.values()])
+        self._texts = MadeTexts(self._census, job)
         me = weakref.proxy(self)
         self._judge = Judge(
             self._census, self._waits, self._first_step, self._effects, handlers, lambda: me.tallies
         )
         modules.ImportWatch(self._note_import)
         self._links.apply(links, roots, sampler.saved)
-        self._restore(saved, rank, roots, sampler.saved)
+        if share := share_of(saved, rank, self._any_will_do):
+            self._restore(saved, share, rank, roots, sampler.saved)
+        if step and IS_KNOWN and not any(each and each[0] == VERSION for each in saved):
+            words = {x.word for x in (*share.own, *share.common) if not x.is_quiet} if share else ()
+            bars = [".".join((*x.name, "n")) for x in self._held.values() if type(x) is Bar]
+            lacking = older.lacking(self._waits, bars + (share.left if share else []), words)
+            self.lost |= dict.fromkeys(lacking[:MOST_NAMED], ALL_STEPS)
 
     def _note_import(self, name: str, module: ModuleType) -> None:
         """Any thread may call it, so it does not read the state."""
@@ -187,7 +198,10 @@ class Carried:
     @cached_property
     def tallies(self) -> tuple[str, ...]:
         """The last words of what the step function adds to, and reads back."""
-        return tuple(sorted(self._foresight.tallies()))
+        codes = (x for code in self._reads().codes for x in codes_in(code))
+        words = {word for code in codes for word in (*code.co_names, *code.co_freevars)}
+        held = {each.name[-1] for each in self._held.values() if each.is_advanced_by(words)}
+        return tuple(sorted(self._foresight.tallies() | held))
 
     @cached_property
     def _foresight(self) -> Foresight:
@@ -196,6 +210,7 @@ class Carried:
     def save(self) -> bytes:
         """Compares all of the program's data, and returns what has changed."""
         search, roots = self._search(whole=True)
+        self._texts.note(search)
         ended = (x for key, x in self._census.roots.items() if key not in roots and x.carried)
         lacking = search.unsaved | {f"what {str(x.path[0])[:-2]} had" for x in ended}
         changes = search.changes + (self._preamble.record() if self._preamble else [])
@@ -257,10 +272,11 @@ class Carried:
             is_number = is_a(item, int | float) and word == change.key
             if is_number and self._timings.has_number(change.name):
                 continue
-            # A rank may leave with a log of its step function, a tokenizer's state, or timings.
+            # A rank may leave with a log of its step function, a library's cache, or timings.
             is_log = (change.is_bodys or change.label in read) and word in self._only_printed
             is_log |= change.is_bodys and word not in self._wanted
-            is_log |= is_held(change.path) and (change.is_bodys or change.key.endswith(NATIVE))
+            is_log |= is_held(change.path) and change.is_bodys and word not in self.tallies
+            item = without_settings(item) if change.key.endswith(NATIVE) else item
             may_differ = is_log or self._timings.may_hold(change.name)
             parts[change.name] += (
                 [] if may_differ else [(change.label, self._digest(item, sampler))]
@@ -319,16 +335,19 @@ class Carried:
         return read - {each.label for each in search.refused}
 
     def _restore(
-        self, data: Sequence[bytes | None], rank: int, roots: dict[str, Root], saved: Saved
+        self,
+        data: Sequence[bytes | None],
+        share: Share,
+        rank: int,
+        roots: dict[str, Root],
+        saved: Saved,
     ) -> None:
-        if (share := share_of(data, rank)) is None:
-            return
         self._since = 0  # The job goes on only if nothing is lost, or the user accepts the loss.
         if not IS_KNOWN:
             self.lost = {UNKNOWN_PYTHON: ALL_STEPS} if any(map(is_load, filter(None, data))) else {}
             return
         self._borrowed = dict.fromkeys(share.borrowed)
-        restore = Restore(self._census, roots, saved, self._first_step.may_bound)
+        restore = Restore(self._census, roots, saved, self._first_step.may_bound, self._texts.fit)
         self._of_passes = {x.label for x in (*share.own, *share.common) if not x.is_bodys}
         is_edited = share.program != self._program
         used = set(filter(None, data if share.common else data[rank : rank + 1]))
@@ -366,6 +385,16 @@ class Carried:
         if share.left:
             _say(f"this rank begins {listed(share.left)} afresh, since no checkpoint can hold that")
 
+    def _any_will_do(self, pair: list[list[Change]]) -> bool:
+        """A slot has one result on any rank. And records may differ only in their timings."""
+        first, reads = pair[0][0], self._reads()
+        if any(each.is_bodys or each.is_quiet for each in pair[0]):
+            return False
+        if first.name.rpartition(".")[2] in {*reads.names, *reads.variables}:
+            return True
+        ours, theirs = ([_outline(each.node) for each in changes] for changes in pair)
+        return ours == theirs and self._timings.has_some(first.name)
+
     def _taken_over(self, data: Sequence[bytes | None], lacking: list[str], rank: int) -> set[str]:
         """What another rank has kept so far, and only this new one would go on with."""
         names = set(lacking) and self.foreseen(rank, self._size).intersection(lacking)
@@ -379,6 +408,10 @@ class Carried:
 
 def _names(changes: Iterable[Change]) -> set[str]:
     return {change.name for change in changes if not change.is_quiet}
+
+
+def _outline(node: Any) -> Any:
+    return [*map(_outline, node)] if type(node) is list else float if type(node) is float else node
 
 
 def _say(words: str) -> None:

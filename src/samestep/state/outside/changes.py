@@ -5,7 +5,6 @@ from collections.abc import Callable, Collection
 from contextlib import suppress
 from functools import partial
 from io import IOBase
-from itertools import count, repeat
 from types import CodeType, FrameType
 from typing import Any, NamedTuple
 
@@ -13,6 +12,7 @@ import msgspec
 import numpy as np
 
 from samestep.state.outside import clocks
+from samestep.state.outside.bulk_items import BulkItems
 from samestep.state.outside.census import (
     Bulk,
     Census,
@@ -32,7 +32,6 @@ from samestep.state.outside.merging import Base, Bases
 from samestep.state.outside.parts import containers, objects, process, running
 from samestep.state.outside.parts.base import (
     CANNOT_BE_SET,
-    HOOKS,
     PLACE,
     Elements,
     Items,
@@ -124,7 +123,7 @@ class Search:
         self.refused: list[Change] = []  # Those that could not be encoded.
         self.sinks: list[Change] = []  # Those with a node can be made again.
         self._census, self._sampler, self._saved = census, sampler, sampler.saved
-        self._whole, self._uses_results, self._bulk = whole, uses_results, _BulkItems()
+        self._whole, self._uses_results, self._bulk = whole, uses_results, BulkItems(self._saved)
         self._new_encoder = partial(Encoder, sampler, modules, census, whole=whole)
         self._encoder = self._new_encoder(in_bulk=self._bulk.path_of)
         self._bases = Bases(census)
@@ -205,15 +204,17 @@ class Search:
                 or patiently(partial(self._sampler.sample, item)) != mark.sample
             ):
                 return True
-            digest = partial(self._sampler.digest, item, partial(self._reach, title, key, ()))
+            inside: dict[int, Any] = {}
+            reach = partial(self._reach, title, key, ())
+            digest = partial(self._sampler.digest, item, reach, inside)
             owners = id(visit.value), id(item)
             is_read = self._read is not None and (
                 is_held(known.path) or any(each in self._read.objects for each in owners)
             )
             in_full = self._whole or is_read or (type(item) is Cells and item.are_few)
             differs = in_full and patiently(digest) != mark.digest
-            if self._whole and not differs and type(item) is Items:
-                self._bulk.add((*known.path, key), item)
+            if self._whole and not differs and (type(item) is Items or is_a(item, tuple)):
+                self._bulk.add((*known.path, key), item, inside)
             return differs
         except Exception:  # What cannot be compared is saved, or named.
             return True
@@ -244,11 +245,8 @@ class Search:
             change.base = self._bases.of(value, known, key) if self._whole else None
             saved[key], self.items[change.label] = change, item
         named = {key for key, change in saved.items() if not change.is_quiet}
-        if parts.is_librarys and not is_held(known.path):
-            hooks = [change for change in refused if change.key.endswith(HOOKS)]
-            if len(hooks) < len(refused) or not named:
-                saved, named = {}, set()  # Its `state_dict` answers for it.
-            refused = hooks
+        if parts.is_librarys and not (is_held(known.path) or named):
+            saved = {}  # Its `state_dict` answers for it.
         known.carried |= {key for key in named if not saved[key].first_reading}
         self.owners[known.path] = value, known.kind
         self.changes += saved.values()
@@ -269,23 +267,3 @@ class Search:
         with suppress(CannotSave):
             change.node = self._new_encoder().encode(item, change.label, lambda _: None)
         self.sinks += [] if change.is_quiet else [change]
-
-
-class _BulkItems:
-    """The items of the unchanged containers that the census has not entered."""
-
-    def __init__(self) -> None:
-        self._unread: list[tuple[Path, Items]] = []
-        self._places: dict[int, tuple[Path, int]] = {}
-
-    def add(self, path: Path, items: Items) -> None:
-        if any(has_identity(each) and type(each) is not tuple for each in items.ends()):
-            self._unread.append((path, items))
-
-    def path_of(self, value: Any) -> Path | None:
-        while self._unread:
-            path, items = self._unread.pop()
-            places = zip(repeat(path), count())
-            self._places.update(zip(map(object.__hash__, items.all()), places, strict=False))
-        found = self._places.get(object.__hash__(value))
-        return found and (*found[0], found[1])

@@ -34,6 +34,11 @@ _SINKS_BY_PACKAGE = {
     "tqdm": ["tqdm"],
     "wandb": ["Run"],
 }
+MAKERS_OF_SINKS = {  # The last words of the calls that give one.
+    *(each.__name__ for each in _SINKS),
+    *(name for names in _SINKS_BY_PACKAGE.values() for name in names),
+    *("FileHandler", "Process", "ThreadPoolExecutor", "getLogger", "submit", "trange"),
+}
 
 
 def is_sink(item: Any, uses_results: Callable[[], bool]) -> bool:

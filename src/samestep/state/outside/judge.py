@@ -21,6 +21,7 @@ from samestep.state.outside.frames import names_read, open_loops, running_frames
 from samestep.state.outside.interpreter import IS_KNOWN
 from samestep.state.outside.kinds import is_own_code
 from samestep.state.outside.parts.base import CANNOT_BE_SET
+from samestep.state.outside.parts.held import is_held
 from samestep.state.outside.parts.process import codes_in
 from samestep.state.outside.parts.running import FOR, LOOPS, variables
 from samestep.state.outside.relative import FirstStep, Term, own_sources, uses_results
@@ -133,6 +134,7 @@ class Judge:
                 if type(x.node) is int
                 if _are_of(self._first_step.terms(x.word), search.owners[x.path][0]) is not False
             }
+            counts |= {x.key: x.name for x in search.changes if is_held(x.path) and x.key == "n"}
             for frame in (
                 own if any(x.name.startswith("the count in") for x in search.changes) else ()
             ):

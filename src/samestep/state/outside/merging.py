@@ -40,6 +40,8 @@ class Base(msgspec.Struct, array_like=True):
     shape: Any  # A dict's keys, a container's size, or the bounds of an iterator.
     way: list[Turn]
     inputs: int = 0  # A digest of the first values from which a `cached_property` is computed.
+    sources: list[int] = []  # See `MadeTexts`,
+    job: str = ""  # and the id of the job, if there are any.
 
 
 class Bases:

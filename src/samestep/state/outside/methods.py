@@ -38,6 +38,14 @@ def saved_words(kind: type) -> frozenset[str]:
 
 
 @lru_cache(4096)
+def extra_words(kind: type) -> frozenset[str] | None:
+    """Those that a layer's `set_extra_state` mentions. None if it may set any attribute."""
+    words = _words(methods := reached_from(kind, "set_extra_state"))
+    is_open = not words.isdisjoint(["__dict__", "__setstate__", "setattr", "vars"])
+    return None if is_open or not any(map(is_own_code, methods)) else words
+
+
+@lru_cache(4096)
 def library_words(kind: type) -> frozenset[str]:
     """Those that the constructors of its installed bases mention."""
     bases = [base for base in kind.__mro__ if not is_own_code(base)]

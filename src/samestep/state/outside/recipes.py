@@ -39,6 +39,8 @@ def recipe_of(value: Any) -> tuple[str, tuple[Any, ...]] | None:
         return "image", (value.mode, value.size, value.tobytes(), palette, value.info)
     if is_of(value, "samestep", "Step"):
         return STEP, (value.number, value.epoch, value.slots, value.metrics)
+    if is_of(value, "flax", "TraceState"):
+        return "trace", ()
     if kind is re.Pattern:
         return "pattern", (value.pattern, value.flags)
     if kind is weakref.ref and value() is not None and value.__callback__ is None:
@@ -105,6 +107,7 @@ MAKERS: dict[str, Callable[..., Any]] = {
     "moment": _moment,
     "image": _image,
     STEP: lambda *x: SimpleNamespace(number=x[0], epoch=x[1], slots=x[2], metrics=x[3]),
+    "trace": lambda: import_module("flax.nnx.tracers").TraceState(),
     "pattern": re.compile,
     "reference": weakref.ref,
     "error": _error,

@@ -44,7 +44,7 @@ def _advanced_by(node: ast.AST) -> ast.AST | None:
     match node:
         case ast.AugAssign(target):
             return target
-        case ast.Assign([target], ast.BinOp() as value) if _word(target) in _operands(value):
+        case ast.Assign([target], ast.BinOp() as value) if word_of(target) in _operands(value):
             return target
     return None
 
@@ -82,8 +82,8 @@ class FirstStep:
         totals = set[str]()  # A count of all steps, less the first, gives this process's.
         for node in (each for each in self._nodes if type(each) is ast.BinOp):
             left, right = _operands(node.left), _operands(node.right)
-            is_since = type(node.op) is ast.Sub and _word(node.right) in firsts
-            totals.update([_word(node.left)] if is_since else [])
+            is_since = type(node.op) is ast.Sub and word_of(node.right) in firsts
+            totals.update([word_of(node.left)] if is_since else [])
             found.update(product(left & firsts, right - firsts))
             found.update(() if is_since else product(right & firsts, left - firsts))
         return {pair for pair in found if pair[1] not in totals}
@@ -96,25 +96,37 @@ class FirstStep:
     def _joined_terms(self) -> dict[str, list[Term]]:
         firsts, found = {first for first, _ in self.joined}, defaultdict(list)
         sums = (x for x in self._nodes if type(x) is ast.BinOp and _operands(x) & firsts)
-        for node in filter(_word, {x for each in sums for x in ast.walk(each)}):
-            found[_word(node)].append(self._term(node))
+        for node in filter(word_of, {x for each in sums for x in ast.walk(each)}):
+            found[word_of(node)].append(self._term(node))
         return found
 
     def _term(self, node: ast.AST) -> Term:
         classes = (x for x in self._nodes if type(x) is ast.ClassDef and node in ast.walk(x))
         return node, next((each.name for each in classes), "")
 
+    def owners_of_added(self, attribute: str) -> set[str]:
+        """The last words of the objects whose attribute of this name is added to it."""
+        terms = self.attributes.get(attribute, ())
+        return {word_of(node.value) for node, _ in terms if type(node) is ast.Attribute}
+
+    def is_given_to(self, word: str, keyword: str) -> bool:
+        """Whether it may go into this argument of a call whose result gets that name."""
+        made = (x for x in self._nodes if type(x) is ast.Assign and word in map(word_of, x.targets))
+        entered = (x for x in self._nodes if type(x) is ast.withitem and word in _words(x))
+        given = (x for each in (*made, *entered) for x in ast.walk(each) if type(x) is ast.keyword)
+        return any(x.arg == keyword and _words(x.value) & self._swayed for x in given)
+
     def may_bound(self, function: str, shorter_by: int) -> bool:
         """Whether it may be why a `range` or an `islice` has another bound than the saver's."""
         heads = (x.iter for x in self._all_nodes if isinstance(x, ast.For | ast.comprehension))
         is_in_a_head = any(_words(each) & self._swayed for each in heads)
-        is_read = any(_word(each) == "first_step" for each in self._all_nodes)
+        is_read = any(word_of(each) == "first_step" for each in self._all_nodes)
         return (shorter_by > 0 and is_read) or is_in_a_head or self.may_reach(function)
 
     def may_reach(self, function: str) -> bool:
         """Whether it may go into a call of this function."""
         calls = (each for each in self._all_nodes if type(each) is ast.Call)
-        return any(_words(x) & self._swayed for x in calls if _word(x.func).endswith(function))
+        return any(_words(x) & self._swayed for x in calls if word_of(x.func).endswith(function))
 
     @property
     def may_choose(self) -> bool:
@@ -142,16 +154,16 @@ class FirstStep:
                     results = (x.value for x in nodes_of(node) if type(x) is ast.Return)
                     flows += ((name, words(each)) for each in results if each)
                 case ast.Assign([ast.Tuple(targets)], ast.Tuple(values)):
-                    flows += zip(map(_word, targets), map(words, values), strict=False)
+                    flows += zip(map(word_of, targets), map(words, values), strict=False)
                 case ast.Assign([ast.Tuple(targets)], value) | ast.Assign(targets, value):
-                    flows += ((_word(each), words(value)) for each in targets)
+                    flows += ((word_of(each), words(value)) for each in targets)
                 case ast.AugAssign(target, _, value) | ast.AnnAssign(
                     target, _, ast.expr() as value
                 ):
-                    flows.append((_word(target), words(value)))
+                    flows.append((word_of(target), words(value)))
                 case ast.Call(function, values, keywords):
                     flows += ((each.arg or "", words(each.value)) for each in keywords)
-                    for names in self._parameters.get(_word(function), ()):
+                    for names in self._parameters.get(word_of(function), ()):
                         flows += zip(names, map(words, values), strict=False)
         found = set(self._firsts)
         while more := {target for target, used in flows if target and used & found} - found:
@@ -176,7 +188,7 @@ def _terms(node: ast.AST) -> list[ast.AST]:
     return [node]
 
 
-def _word(node: ast.AST) -> str:
+def word_of(node: ast.AST) -> str:
     match node:
         case ast.Name(word) | ast.Attribute(_, word) | ast.Subscript(_, ast.Constant(str(word))):
             return word
@@ -184,7 +196,7 @@ def _word(node: ast.AST) -> str:
 
 
 def _words(node: ast.AST) -> set[str]:
-    return set(map(_word, ast.walk(node))) - {""}
+    return set(map(word_of, ast.walk(node))) - {""}
 
 
 def _operands(node: ast.AST) -> set[str]:
@@ -193,7 +205,7 @@ def _operands(node: ast.AST) -> set[str]:
             return _operands(left) | _operands(right)
         case ast.Call(ast.Name("int" | "max" | "min" | "divmod"), values):
             return set[str]().union(*map(_operands, values))
-    return {_word(node)} - {""}
+    return {word_of(node)} - {""}
 
 
 def uses_results(sources: Iterable[str]) -> bool:

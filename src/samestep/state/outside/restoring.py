@@ -23,7 +23,8 @@ from samestep.state.outside.plain import NOT_PLAIN, plain_node
 from samestep.state.outside.roots import Root
 from samestep.state.outside.saved import Saved
 
-VERSION = 1
+VERSION = 2
+_OLDER = 1  # Version 0.5 wrote the same fields. See `older.py`.
 
 
 class Load(msgspec.Struct, array_like=True):
@@ -62,10 +63,10 @@ def _decoding() -> Iterator[None]:
 def read_load(data: bytes) -> Load:
     if not is_load(data):
         return Load(int(data[len(NOTHING_SINCE) :] or 0), [], [], [])
-    if data[0] != VERSION:
+    if data[0] not in (_OLDER, VERSION):
         raise DataError(
             f"the checkpoint's carried data has format version {data[0]}, and this samestep reads "
-            f"version {VERSION}; use the samestep that wrote it"
+            f"up to version {VERSION}; use the samestep that wrote it"
         )
     return msgspec.msgpack.decode(memoryview(data)[1:], type=Load)
 
@@ -87,8 +88,15 @@ class Share(NamedTuple):
     borrowed: list[str]
 
 
-def share_of(saved: Sequence[bytes | None], rank: int) -> Share | None:
-    """A rank that the checkpoint lacks gets each name on which the oldest ranks agree."""
+def share_of(
+    saved: Sequence[bytes | None],
+    rank: int,
+    any_will_do: Callable[[list[list[Change]]], bool] = lambda _: False,
+) -> Share | None:
+    """A rank that the checkpoint lacks gets each name on which the oldest ranks agree.
+
+    It gets the lowest one's of a name that they all have, if `any_will_do` of two ranks' changes.
+    """
     given = {at: data for at, data in enumerate(saved) if data is not None}
     if not given:
         return None
@@ -103,7 +111,10 @@ def share_of(saved: Sequence[bytes | None], rank: int) -> Share | None:
     for other in map(read_load, whole[1:]):
         theirs = other.by_name()
         agreed = {
-            name: x for name, x in agreed.items() if _values(x) == _values(theirs.get(name, []))
+            name: x
+            for name, x in agreed.items()
+            if name in theirs
+            if _values(x) == _values(theirs[name]) or any_will_do([x, theirs[name]])
         }
         names.update(change.name for change in other.changes if not change.is_quiet)
     agreed = {name: x for name, x in agreed.items() if not _is_a_share(x)}
@@ -121,7 +132,7 @@ def share_of(saved: Sequence[bytes | None], rank: int) -> Share | None:
 
 @_decoding()
 def _since(data: bytes) -> int:
-    if data and data[0] == VERSION:
+    if data and data[0] in (_OLDER, VERSION):
         return msgspec.msgpack.decode(memoryview(data)[1:], type=_Head).since
     return read_load(data).since
 
@@ -156,11 +167,12 @@ class Restore:
         roots: dict[str, Root],
         saved: Saved,
         is_relative: Callable[[str, int], bool] = lambda *_: True,
+        fits: Callable[[Change, Any], bool] = lambda *_: True,
     ) -> None:
         self.restored: set[str] = set()
         self.failed: set[str] = set()
         self.overridden: set[str] = set()  # They began with other values than the saver's did.
-        self._saved, self._is_relative = saved, is_relative
+        self._saved, self._is_relative, self._fits = saved, is_relative, fits
         self._finder, self._bases = Finder(census, roots, saved), Bases(census)
         self._decoders: list[Decoder] = []
         self._ready: list[_Put] = []
@@ -177,6 +189,8 @@ class Restore:
 
     def _prepare(self, change: Change, item: Any, *, is_edited: bool) -> None:
         (owner, kind, known), key, shape = self._finder.find(change.path), change.key, None
+        if not self._fits(change, item):
+            raise Gone
         if known:
             is_due = is_edited and change.was_there and not key.startswith("(")
             if is_due and not has_place(owner, known, key):

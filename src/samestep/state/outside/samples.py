@@ -120,12 +120,21 @@ class Sampler:
             return attributes_of(value)
         return kind.read(value, self.saved).values
 
-    def digest(self, value: Any, known: Callable[[Any], Any] = lambda _: None) -> int:
-        """Of all that it holds. An object is left at what `known` gives for it, if anything."""
+    def digest(
+        self,
+        value: Any,
+        known: Callable[[Any], Any] = lambda _: None,
+        met: dict[int, Any] | None = None,
+    ) -> int:
+        """Of all that it holds. An object is left at what `known` gives for it, if anything.
+
+        `met` gets each object, by its address.
+        """
         if type(value) is Elements:
             return self._of_array(value.array, whole=True)
         total, todo = xxhash.xxh3_64(), [iter([value])]
-        seen: dict[int, Any] = {}  # It holds the values, so that no address is reused.
+        seen = {} if met is None else met  # It holds the values, so that no address is reused.
+        seen.clear()
 
         def inside(each: Any) -> Any:
             if type(each) is Elements:

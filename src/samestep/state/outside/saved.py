@@ -3,6 +3,7 @@
 from bisect import bisect_right
 from collections.abc import Iterable
 from contextlib import ExitStack
+from dataclasses import fields, is_dataclass
 from functools import cached_property
 from itertools import chain
 from typing import Any
@@ -12,6 +13,7 @@ from numpy.lib.array_utils import byte_bounds
 
 from samestep.state.contents import parts
 from samestep.state.outside.kinds import is_a
+from samestep.state.outside.plain import NOT_PLAIN, plain_node
 from samestep.state.tensors import imported_torch, is_module, is_optimizer
 from samestep.state.tree import Flattener, Node
 
@@ -73,6 +75,13 @@ class Saved(Flattener):
         """The program's own values in the state. An object and its `state_dict` share a name."""
         tables = {"array": self.sources, "container": self.mutable, "object": self.code}
         tables["jax"] = self.jax_arrays | {name: x.value for name, x in self.jax_nodes.items()}
+        tables["field"] = {  # A copy of a `TrainState` has the same optimizer.
+            f"{name}.{each.name}": value
+            for name, node in self.jax_nodes.items()
+            for each in (fields(node.value) if is_dataclass(node.value) else ())
+            if each.metadata.get("pytree_node") is False or each.metadata.get("static")
+            if plain_node(value := getattr(node.value, each.name, None)) is NOT_PLAIN
+        }
         modules = {name: x for name, x in self.code.items() if is_module(x)}
         tables["member"] = {
             f"{name}.{label}": x

@@ -53,6 +53,13 @@ class Timings:
             others = {name for name, x in known if not _is_reading(x, name, self._readings)}
             self._readings = {name for name, _ in known} - others
         self._mixed = {(True, name) for scope, name in mixed - timed if scope is None}
+        self._with_some = {
+            name
+            for (_, name), each in writes.items()
+            for value, locate in each
+            for x in ast.walk(value)
+            if locate(x) in timed or (type(x) is ast.Call and _CLOCK.fullmatch(last_word(x.func)))
+        }
         # A name that the search gives does not say which function's variable it is.
         self._names = {(scope is None, name) for scope, name in timed}
         self._names -= {
@@ -72,6 +79,10 @@ class Timings:
     def is_reading(self, name: str) -> bool:
         """Whether it only ever gets the time of the monotonic clock, which begins with a boot."""
         return _words(name)[-1][1] in self._readings
+
+    def has_some(self, name: str) -> bool:
+        """Whether it gets timings, perhaps beside other values."""
+        return _words(name)[-1][1] in self._with_some
 
     def may_hold(self, name: str) -> bool:
         """Of a container or an object. Code that this cannot follow may put more into it."""

@@ -301,11 +301,15 @@ def setting_names(kind: type) -> tuple[str, ...]:
     return *getattr(kind, "__constants__", ()), *(k for x in own for k in _UNLISTED.get(x, ()))
 
 
-def unsaved_attributes(module: Any) -> dict[str, Any]:
-    """Its attributes and caches that no snapshot holds, less the last pass's activations."""
-    if type(module).get_extra_state is not imported_torch().nn.Module.get_extra_state:
-        return {}  # It may save any of them.
-    constants, tensor = setting_names(type(module)), imported_torch().Tensor
+def unsaved_attributes(module: Any, extra: frozenset[str] | None = None) -> dict[str, Any]:
+    """Its attributes and caches that no snapshot holds, less the last pass's activations.
+
+    `extra` has the names that its extra state may hold, if those are known.
+    """
+    has_extra = type(module).get_extra_state is not imported_torch().nn.Module.get_extra_state
+    if has_extra and extra is None:
+        return {}
+    constants, tensor = {*setting_names(type(module)), *(extra or ())}, imported_torch().Tensor
     return {
         key: value
         for key, value in _attributes(module).items()

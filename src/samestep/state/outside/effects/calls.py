@@ -22,6 +22,7 @@ from samestep.state.outside.effects.libraries import (
     GIVE_HANDLES,
     UNDOES,
     is_harmless,
+    is_unknown,
     may_be_assigned,
     only_computes,
     sets_up,
@@ -29,6 +30,7 @@ from samestep.state.outside.effects.libraries import (
 from samestep.state.outside.effects.loop import Loop
 from samestep.state.outside.effects.source import FUNCTIONS, Source, last_word
 from samestep.state.outside.kinds import attributes_of, is_a, is_own_code, is_scratch
+from samestep.state.outside.library_code import globals_set_by
 from samestep.state.outside.parts import kind_of
 from samestep.state.outside.parts.base import BASES, Items
 from samestep.state.outside.parts.objects import Instance
@@ -178,7 +180,7 @@ class Calls:
                     return self._instances(node)
                 if not given and name in vars(builtins):
                     return [Library(name) if name in ("eval", "exec", "__import__") else _DATA]
-                return self._of_all(given)
+                return self._of_all(given) or self._mapped(node)
             case ast.Attribute(owner, name):
                 found = [x for each in self.meanings(owner) for x in self._attribute(each, name)]
                 return found or self._given(name)
@@ -217,6 +219,17 @@ class Calls:
             case ast.Constant(None):
                 return []
         return [_DATA]
+
+    def _mapped(self, node: ast.Name) -> list[Meaning]:
+        """What a call such as `map` or `sorted` may give to this argument of its lambda."""
+        outer: ast.AST = node
+        while not isinstance(outer := self._source.parents[outer], ast.stmt):
+            if type(outer) is ast.Lambda and any(x.arg == node.id for x in outer.args.args):
+                call = self._source.parents[outer]
+                call = self._source.parents[call] if type(call) is ast.keyword else call
+                given = call.args if type(call) is ast.Call else []
+                return [x for each in given if each is not outer for x in self._items(each)]
+        return []
 
     def _has_keywords(self, node: ast.Name) -> bool:
         functions = (x for x in self._source.around(node) if isinstance(x, FUNCTIONS))
@@ -267,6 +280,10 @@ class Calls:
 
     def _attribute(self, owner: Meaning, name: str) -> list[Meaning]:
         if isinstance(owner, Library):
+            value = attributes_of(sys.modules.get(owner.name)).get(name)
+            is_seen = type(value) is FunctionType and id(value) in self._held
+            if is_seen or _is_pure(value):
+                return [_DATA]
             return [owner if "()" in owner.name else Library(f"{owner.name}.{name}")]
         if not isinstance(owner, Own):
             return []
@@ -284,7 +301,7 @@ class Calls:
 
     def _of_value(self, value: Any) -> list[Meaning]:
         kind = type(value)
-        if is_scratch(value) or id(value) in self._held:
+        if is_scratch(value) or id(value) in self._held or _is_pure(value):
             return [_DATA]
         if kind in (MethodType, BuiltinFunctionType) and not is_a(
             value.__self__, ModuleType | None
@@ -307,6 +324,11 @@ class Calls:
         if is_data or is_own_code(kind):
             return [Own(value)]
         return wrapped or [Library(f"{kind.__module__}.{kind.__name__}")]
+
+
+def _is_pure(value: Any) -> bool:
+    is_unlisted = type(value) is FunctionType and is_unknown(str(value.__module__))
+    return is_unlisted and globals_set_by(value) == set()
 
 
 def _start(node: Any) -> tuple[int, int]:

@@ -41,7 +41,10 @@ _COMPUTING = sys.stdlib_module_names - {"ctypes", "importlib"} | {
     *("scipy", "sklearn", "tabulate", "tiktoken", "tokenizers", "tomlkit", "torch", "torchaudio"),
     *("torchmetrics", "torchvision", "transformers", "trl"),
 }
-_SETTING = re.compile(r"_*(set(?!\w+1d)|enable|disable|register|update(?!_bn)|use_)|\w*_set_")
+_SETTING = re.compile(
+    r"_*(set(?!\w+1d)|enable|disable|patch|register|update(?!_bn)|use_)|\w*_set_"
+    r"|(nice|umask|alarm|field_size_limit|stack_size|sched_setaffinity)$"
+)
 _WRITES = re.compile(
     r"(save|log|print|write|dump|to_|wait|reset_peak|assert_)\w*|\w+_|backward|chdir|chmod|close"
     r"|collect|copyto|empty_cache|_?exit|flush|fsync|kill|link|lseek|makedirs|mkdir|readv?|remove"
@@ -86,21 +89,21 @@ def package_of(name: str) -> str:
     return re.split(r"\W", name.lstrip("_"))[0]
 
 
-def _is_unknown(name: str) -> bool:
+def is_unknown(name: str) -> bool:
     known = _COMPUTING, sys.stdlib_module_names, _RUNS_ANYTHING
     return not (_KEPT.match(name) or any(package_of(name) in each for each in known))
 
 
 def may_be_an_outlet(name: str) -> bool:
     word = name.rpartition(".")[2]
-    return _is_unknown(name) and word != "init" and not _SETTING.match(word)
+    return is_unknown(name) and word != "init" and not _SETTING.match(word)
 
 
 def is_output(name: str, word: str) -> bool:
     """Whether a call only sends its arguments out. `word` is its last name in the source."""
     if _OUTPUT.match(name.lstrip("_")):
         return package_of(name) not in _MAY_GIVE_BACK
-    if _is_unknown(name):
+    if is_unknown(name):
         return bool(_SENDS.fullmatch(word)) and not _SETTING.match(word)
     return word.startswith("save")
 

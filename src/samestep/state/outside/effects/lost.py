@@ -23,7 +23,7 @@ from samestep.state.outside.effects.outlets import Outlets
 from samestep.state.outside.effects.places import MAY_HAVE_PLACES, lost_places
 from samestep.state.outside.effects.source import Source, variable
 from samestep.state.outside.kinds import attributes_of, is_a
-from samestep.state.outside.parts.held import Named, Table
+from samestep.state.outside.parts.held import Named, Table, Written
 from samestep.state.outside.parts.process import Stack
 from samestep.state.outside.parts.running import FOR, variables
 from samestep.state.outside.relative import Place
@@ -85,7 +85,7 @@ class LostEffects:
         changed = {each.path[0] for each in search.changes}
         for key, named in self._held.items():
             value = named.find(stack)
-            if type(named) is Table:
+            if type(named) in (Table, Written):
                 yield ".".join(named.name)
             if key in changed or is_harmless(f"{type(value).__module__}()", is_used=True):
                 yield id(value)

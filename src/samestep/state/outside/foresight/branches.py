@@ -48,6 +48,7 @@ class Branches:
             **dict.fromkeys(("rank", "get_rank", "process_index"), Value(rank, True)),
             **dict.fromkeys(("is_main_process", "is_world_process_zero"), Value(rank == 0, True)),
             **dict.fromkeys(("local_rank", "is_local_process_zero"), Value(varies=True)),
+            **dict.fromkeys(("gethostname", "getfqdn", "uname", "getpid"), Value(varies=True)),
             "world_size": Value(size),
         }
         self._environment = {"RANK": Value(str(rank), True), "LOCAL_RANK": Value(varies=True)}

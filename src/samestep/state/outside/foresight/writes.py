@@ -27,7 +27,11 @@ _CHANGING = {
     *("move_to_end", "pop", "popitem", "popleft", "remove", "reverse", "rotate", "setdefault"),
     *("sort", "subtract", "update"),
 }
-_CHANGING_ITS_FIRST = {"copyto", "heappop", "heappush", "heappushpop", "heapreplace", "insort"}
+_CHANGING_ITS_FIRST = {
+    *("at", "copyto", "fill_diagonal", "place", "put", "put_along_axis", "putmask", "shuffle"),
+    *("heapify", "heappop", "heappush", "heappushpop", "heapreplace"),
+    *("delitem", "iadd", "insort", "insort_left", "insort_right", "setitem"),
+}
 _LONGEST_NAME = 200
 
 
@@ -127,7 +131,7 @@ class Foresight:
                 return node
             case ast.Attribute(owner, name, ast.Store() | ast.Del()):
                 return node if any(_has_attribute(each, name) for each in of(owner)) else None
-            case ast.Subscript(owner, _, ast.Store() | ast.Del()):
+            case ast.Subscript(owner, _, ast.Store() | ast.Del()) | ast.keyword("out", owner):
                 changed = of(owner)
             case ast.Call(ast.Name("next"), [owner, *_]):
                 return owner if any(x.marks and not x.was_held for x in of(owner)) else None

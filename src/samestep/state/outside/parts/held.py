@@ -11,7 +11,7 @@ import os
 import re
 import stat
 import weakref
-from collections.abc import Iterator, MutableMapping
+from collections.abc import Collection, Iterator, MutableMapping
 from contextlib import suppress
 from enum import Enum
 from functools import partial
@@ -28,16 +28,21 @@ from types import (
 )
 from typing import Any
 
+import msgspec
+
+from samestep.state.outside.effects.libraries import is_unknown
 from samestep.state.outside.encoding import is_resource, native_base
 from samestep.state.outside.interpreter import ABSENT
 from samestep.state.outside.kinds import attributes_of, is_a, is_of, is_scratch
-from samestep.state.outside.parts import containers, kind_of
-from samestep.state.outside.parts.base import BASES, MOST_ITEMS, PLACE, Items, Kind, Parts
+from samestep.state.outside.library_code import advances, globals_set_by
+from samestep.state.outside.parts import containers, is_ours, kind_of
+from samestep.state.outside.parts.base import BASES, FIXED, MOST_ITEMS, PLACE, Items, Kind, Parts
 from samestep.state.outside.parts.objects import named, set_attribute
 from samestep.state.outside.parts.process import Dotted, Stack, codes_in, dotted_names
 from samestep.state.outside.parts.running import Gone, variables
 from samestep.state.outside.parts.tables import is_table
 from samestep.state.outside.plain import NOT_PLAIN, plain_node
+from samestep.state.outside.relative import FirstStep
 from samestep.state.outside.saved import Saved
 
 _HELD = "held "  # The keys of these roots begin so.
@@ -45,6 +50,8 @@ NATIVE = "(native)"
 _MOST_VALUES = 2000
 _FILLED_BY_READS = "_flags_cache"  # OmegaConf computes it again from its other attributes.
 _CONSTANTS = type, Enum, Pattern, FunctionType, BuiltinFunctionType
+_SET_BY_EACH_CALL, _FIELDS = ("truncation", "padding"), msgspec.json.Decoder(dict[str, msgspec.Raw])
+_WRITE = r"(\[.*\])*( *[-+*/|]?=(?!=)|\.(add|append|extend|pop|remove|update|[a-z]+_)\()"
 _MOVES = {("os", "read"), ("os", "readv"), ("os", "lseek")}
 
 
@@ -68,12 +75,42 @@ class Named(Kind):
             return _along(frame.f_globals | variables(frame), self.name)[-1]
         return ABSENT
 
+    def is_advanced_by(self, words: Collection[str]) -> bool:
+        """Whether code that has these words may add to what it holds."""
+        return False
+
+
+class Setter(Named):
+    """A function whose calls leave nothing but plain values in its module's globals."""
+
+    def __init__(self, depth: int, name: Dotted, first: Any) -> None:
+        super().__init__(depth, name, first)
+        self._scope, self._keys = first.__globals__, sorted(globals_set_by(first) or ())
+
+    def read(self, value: Stack, saved: Saved) -> Parts:
+        return Parts({key: self._scope.get(key) for key in self._keys})
+
+    def put(self, value: Stack, key: str, item: Any) -> None:
+        if key not in self._keys:
+            raise Gone
+        self._scope[key] = item
+
+    def is_advanced_by(self, words: Collection[str]) -> bool:
+        return self.name[-1] in words
+
 
 class Table(Named):
     """A dict of a library's module, such as `matplotlib.rcParams`."""
 
     def read(self, value: Stack, saved: Saved) -> Parts:
         return Parts(passages={"(table)": self.find(value)})
+
+
+class Written(Named):
+    """A container of a library's object. `process.py` answers for one that is replaced."""
+
+    def read(self, value: Stack, saved: Saved) -> Parts:
+        return Parts({FIXED: self.find(value)}, quiet=[FIXED], private=[FIXED])
 
 
 class Descriptor(Named):
@@ -90,6 +127,8 @@ class Descriptor(Named):
 class Bar(Named):
     """One that the program advances itself, and whose count it reads. Each epoch may have one."""
 
+    has_the_rest = False  # Whether its total is of the steps that this process has left.
+
     def find(self, stack: Stack) -> Any:
         return self._now(stack)
 
@@ -98,6 +137,8 @@ class Bar(Named):
 
     def put(self, value: Stack, key: str, item: Any) -> None:
         bar = self.find(value)
+        if self.has_the_rest and bar.total is not None:
+            bar.total += item - bar.n
         bar.n = bar.last_print_n = bar.initial = item
 
 
@@ -133,6 +174,9 @@ class Object(Named):
             raise Gone
         owner.__setstate__(item) if name == NATIVE else set_attribute(owner, name, item)
 
+    def is_advanced_by(self, words: Collection[str]) -> bool:
+        return self.name[-1] in words and advances(self._identity[0], ["__call__", *words])
+
     def _owners(self, stack: Stack) -> dict[str, Any]:
         todo = [] if (top := self.find(stack)) is ABSENT else [("", top)]
         for prefix, owner in todo:
@@ -141,30 +185,37 @@ class Object(Named):
         return dict(todo)
 
 
-def find_held(stack: Stack) -> dict[str, Named]:
+def find_held(stack: Stack, first_step: FirstStep) -> dict[str, Named]:
     """By keys that are the same in each process. Call it when the loop begins."""
     found: dict[str, Named] = {}
     seen = set[int]()
     for depth, frame in enumerate(stack.frames):
         names = [name for code in codes_in(frame.f_code) for name in dotted_names(code)]
-        for kind, name, value in _candidates(frame.f_globals | variables(frame), names):
+        scope = frame.f_globals | variables(frame)
+        source = "".join(linecache.getlines(frame.f_code.co_filename))
+        for kind, name, value in (*_candidates(scope, names), *_written(scope, names, source)):
             if id(value) not in seen and _is_all_data(value):
                 key = f"{_HELD}{'.'.join(name)} in {frame.f_code.co_qualname}"
                 found[key] = kind(depth, name, value)
             seen.add(id(value))
-        source = "".join(linecache.getlines(frame.f_code.co_filename))
-        # With the first step at hand, a bar may count only this process's passes.
-        read = [] if "first_step" in source else re.findall(r"\b(\w+)\.n\b", source)
-        for name in sorted(
-            {x[: x.index(word) + 1] for word in {*read} for x in names if word in x}
-        ):
-            if _is_advanced_by_hand(bar := _along(frame.f_globals | variables(frame), name)[-1]):
-                found[f"{_HELD}{'.'.join(name)}.n"] = Bar(depth, name, bar)
+        read = set(re.findall(r"\b(\w+)\.n\b", source)) - first_step.owners_of_added("n")
+        for name in sorted({x[: x.index(word) + 1] for word in read for x in names if word in x}):
+            if _is_advanced_by_hand(bar := _along(scope, name)[-1]):
+                found[f"{_HELD}{'.'.join(name)}.n"] = counting = Bar(depth, name, bar)
+                counting.has_the_rest = first_step.is_given_to(name[-1], "total")
     return found
 
 
 def is_held(path: tuple[str | int, ...]) -> bool:
     return str(path[0]).startswith(_HELD)
+
+
+def without_settings(state: Any) -> Any:
+    """Of a native state. Each call gives a tokenizer these anew, so ranks may differ in them."""
+    with suppress(ValueError, TypeError):
+        if {"model", *_SET_BY_EACH_CALL} <= (fields := _FIELDS.decode(state)).keys():
+            return msgspec.json.encode(fields | dict.fromkeys(_SET_BY_EACH_CALL))
+    return state
 
 
 def _candidates(
@@ -182,6 +233,24 @@ def _candidates(
                 yield Object, name[:at], owner
         if is_a(last := _along(scope, name)[-1], MutableMapping) and _is_object(last):
             yield Object, name, last  # Setting an item names no method.
+        elif type(last) is FunctionType and is_unknown(str(last.__module__)):
+            yield from [(Setter, name, last)] if globals_set_by(last) else ()
+        elif callable(last) and _is_object(last) and advances(type(last), ["__call__"]):
+            yield Object, name, last
+
+
+def _written(
+    scope: dict[str, Any], names: list[Dotted], source: str
+) -> Iterator[tuple[type[Named], Dotted, Any]]:
+    """What the source writes into, as in `sampler.weights[i] = x` or `config.optim.lr *= x`."""
+    for name in sorted(set(names)):
+        values = _along(scope, name)
+        owners = [at for at, x in enumerate(values) if _is_object(x) and not is_ours(x)]
+        if owners and re.search(rf"\b{re.escape('.'.join(name))}{_WRITE}", source):
+            if containers.is_container(kind_of(values[-1])):
+                yield Written, name, values[-1]
+            elif is_a(values[owners[-1]], MutableMapping):
+                yield Object, name[: owners[-1] + 1], values[owners[-1]]
 
 
 def _along(scope: dict[str, Any], name: Dotted) -> list[Any]:

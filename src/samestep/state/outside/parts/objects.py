@@ -1,6 +1,7 @@
 """The parts of objects, classes, modules and functions."""
 
 import gc
+import linecache
 import re
 from functools import partial
 from inspect import getattr_static
@@ -10,23 +11,27 @@ from typing import Any, cast
 import numpy as np
 
 from samestep.state.jax.values import nnx_of
+from samestep.state.outside.frames import running_frames
 from samestep.state.outside.hooks import derived_by_hooks, hooks_on
 from samestep.state.outside.interpreter import ABSENT
 from samestep.state.outside.kinds import attributes_of, has_state_dict, is_a, is_own_code
-from samestep.state.outside.methods import library_words, saved_words
+from samestep.state.outside.methods import extra_words, library_words, saved_words
 from samestep.state.outside.parts.base import FIXED, HOOKS, Kind, Parts
 from samestep.state.outside.saved import Saved
 from samestep.state.tensors import imported_torch, is_optimizer
-from samestep.state.torch.modules import unsaved_attributes
+from samestep.state.torch.modules import setting_names, unsaved_attributes
+from samestep.system.own_code import is_own
 
 # What torch itself keeps on any optimizer, for its hooks and for its schedulers' warnings.
 _OF_TORCH = re.compile("_opt_called|_step_count|_warned_.*|_optimizer_.*_hooks")
+_OF_PYDANTIC = {"__pydantic_extra__", "__pydantic_fields_set__", "__pydantic_private__"}
 _SCALARS = type(None), bool, int, float, str, np.generic
 
 
 def named(values: Any) -> dict[str, Any]:
     """A copy of a namespace, without Python's own names."""
-    return {k: x for k, x in list(values.items()) if type(k) is str and not k.startswith("__")}
+    pairs = list(values.items())
+    return {k: x for k, x in pairs if type(k) is str and (k[:2] != "__" or k in _OF_PYDANTIC)}
 
 
 def set_item(values: Any, key: str, item: Any) -> None:
@@ -116,7 +121,7 @@ class Instance(Kind):
     def read(self, value: Any, saved: Saved) -> Parts:
         attributes, torch = named(attributes_of(value)), imported_torch()
         if torch and is_a(value, torch.nn.Module):
-            parts = _of_layer(value, attributes)
+            parts = _of_layer(value, attributes, saved)
         elif has_state_dict(type(value)):
             parts = _of_stateful(value, attributes, saved)
         elif nnx_of(value):  # It keeps its own books in these.
@@ -140,9 +145,12 @@ class Instance(Kind):
 _BUFFER = "(buffer)"
 
 
-def _of_layer(layer: Any, attributes: dict[str, Any]) -> Parts:
+def _of_layer(layer: Any, attributes: dict[str, Any], saved: Saved) -> Parts:
     derived = derived_by_hooks(layer)
-    found = {key: x for key, x in unsaved_attributes(layer).items() if key not in derived}
+    unsaved = unsaved_attributes(layer, extra_words(cast(Any, type(layer))))
+    found = {key: x for key, x in unsaved.items() if key not in derived}
+    if id(layer) not in saved.names:  # Only then does no snapshot have its settings.
+        found |= {key: attributes[key] for key in setting_names(type(layer)) if key in attributes}
     parts = _less_saved(layer, found) if _saves_by_itself(type(layer)) else Parts(dict(found))
     _hide_librarys(layer, parts)
     for key in parts.values.keys() & attributes["_buffers"].keys():
@@ -172,6 +180,8 @@ def _of_stateful(value: Any, attributes: dict[str, Any], saved: Saved) -> Parts:
     }
     if (torch := imported_torch()) and is_a(value, torch.optim.Optimizer):  # Also a mere wrapper.
         parts.values = {k: x for k, x in parts.values.items() if not _OF_TORCH.fullmatch(k)}
+        if "_wrapped_by_lr_sched" in attributes_of(attributes.get("step")):
+            parts.values.pop("step", None)
     if is_optimizer(value):
         parts.values |= hooks_as_parts({"": value})
         parts.passages["(groups)"] = tuple(value.param_groups)
@@ -189,11 +199,18 @@ def _hide_librarys(value: Any, parts: Parts) -> None:
     parts.is_librarys = not any(map(is_own_code, kind.__mro__))
     theirs = set(parts.values) if parts.is_librarys else library_words(kind)
     parts.private = {key for key in parts.values if key[:1] == "_" and key in theirs}
+    added = (x for x in parts.private - library_words(kind) if type(parts.values[x]) is not bool)
+    parts.private -= {each for each in added if _is_set_by_program(each)}
     parts.private |= set(parts.quiet if parts.is_librarys else ())
     parts.quiet = {*parts.quiet, *parts.private}
     for key in parts.private:
         if not is_a(parts.values[key], (*_SCALARS, torch.Tensor) if torch else _SCALARS):
             del parts.values[key]
+
+
+def _is_set_by_program(attribute: str) -> bool:
+    files = {each.f_code.co_filename for each in running_frames() if is_own(each.f_code)}
+    return any(f".{attribute} = " in "".join(linecache.getlines(each)) for each in files)
 
 
 def _saves_by_itself(layer: Any) -> bool:

@@ -1,8 +1,7 @@
-"""Programs whose source is read by names, and taken for more harmless than it is."""
+"""Calls that look like arithmetic or a container's method, and are neither."""
 
 import pytest
 
-from tests.open.expected import expect, open_bug
 from tests.state.test_lost_effects import C
 from tests.state.test_restored_data import program  # noqa: F401
 
@@ -17,9 +16,8 @@ MISSED = {
 }
 
 
-@open_bug("guarded-call-taken-for-harmless")
 @pytest.mark.parametrize("case", MISSED)
 def test_each_call_behind_a_flag_is_named_as_lost(program, case):
     before, inside = MISSED[case]
     program.write(C + before, inside)
-    expect(program.run(program.run(), 3).carried.lost)
+    assert program.run(program.run(), 3).carried.lost

@@ -1,0 +1,123 @@
+"""A path or a name that a pass has made from a setting is not restored in a fork with another.
+
+The fork would write to its parent's folder, or delete from it. So a change records the first texts
+that are a part of its own. A text that the program only keeps, or makes anew, is restored.
+"""
+
+import ast
+import os
+import re
+import sys
+from collections.abc import Iterator
+from functools import cached_property
+from itertools import pairwise
+from pathlib import PurePath
+from typing import Any
+
+from samestep.core.entries import digest_of
+from samestep.state.outside.census import Census
+from samestep.state.outside.changes import Change, Search
+from samestep.state.outside.kinds import is_a
+from samestep.state.outside.parts.base import BASES, Items
+from samestep.state.outside.plain import plain_value
+from samestep.state.outside.relative import own_sources, scopes_in, word_of
+
+_LONGEST, _MOST_SETTINGS = 300, 2000
+_VARIABLE = re.compile(r"""(?:environ(?:\.get)?|getenv)[(\[]["'](\w+)""")
+_DELETING = "remove", "rmtree", "unlink"
+
+
+class MadeTexts:
+    """Make it when the loop begins. `job` is the job's id, which a fork does not inherit."""
+
+    def __init__(self, census: Census, job: str) -> None:
+        self._job = job
+        self._settings = {  # By a digest of each with its place.
+            digest_of(ascii(each)): os.path.normpath(each[1])
+            for each, _ in zip(_settings(census), range(_MOST_SETTINGS), strict=False)
+        }
+        self._sources: dict[str, tuple[list[str], list[int]]] = {}  # Of each change's texts.
+
+    def note(self, search: Search) -> None:
+        """Gives each change its sources."""
+        for change in search.changes:
+            if change.base and (texts := _texts_in(search.items.get(change.label))):
+                old, sources = self._sources.get(change.label, ([], []))
+                if texts != old:
+                    sources = self._parts_of(texts) if self._is_acted_on(change) else []
+                self._sources[change.label] = texts, sources
+                change.base.sources, change.base.job = sources, self._job * bool(sources)
+
+    def fit(self, change: Change, item: Any) -> bool:
+        """Whether this process may be given the change, which holds that item."""
+        if not (change.base and change.base.sources):
+            return True
+        self._sources[change.label] = _texts_in(item), change.base.sources
+        return change.base.job == self._job or self._settings.keys() >= {*change.base.sources}
+
+    def _parts_of(self, texts: list[str]) -> list[int]:
+        whole = "\n".join(texts)
+        inside = ((key, re.escape(x)) for key, x in self._settings.items() if x in whole)
+        return [key for key, x in inside if re.search(rf"(?<![^\W_]){x}(?![^\W_])", whole)]
+
+    def _is_acted_on(self, change: Change) -> bool:
+        return not self._acted_on.isdisjoint([change.word, change.name.rpartition(".")[2]])
+
+    @cached_property
+    def _acted_on(self) -> set[str]:
+        """The words that the program may set only once, and those whose files it deletes."""
+        found = set[str]()
+        for node in (x for text in own_sources().values() for x in ast.walk(scopes_in(text)[0])):
+            match node:
+                case ast.If(test) if _may_hold_once(test):
+                    found |= _stored(node)
+                case ast.Try(handlers=handlers):
+                    found.update(*map(_stored, handlers))
+                case ast.Assign(_, ast.BoolOp() | ast.IfExp()):
+                    found |= _stored(node)
+                case ast.Call(ast.Attribute(owner, "setdefault")):
+                    found.add(word_of(owner))
+                case ast.Call(called) if word_of(called) in _DELETING:
+                    found.update(map(word_of, ast.walk(node)))
+                case ast.For(_, items) if any(word_of(x) in _DELETING for x in ast.walk(node)):
+                    found.update(map(word_of, ast.walk(items)))
+        return found
+
+
+def _may_hold_once(test: ast.AST) -> bool:
+    """A better score comes again, and so does an interval."""
+    return not any(
+        isinstance(x, ast.Lt | ast.LtE | ast.Gt | ast.GtE | ast.Mod) for x in ast.walk(test)
+    )
+
+
+def _stored(node: ast.AST) -> set[str]:
+    targets = (x for x in ast.walk(node) if type(getattr(x, "ctx", None)) is ast.Store)
+    return {word_of(x) or word_of(getattr(x, "value", x)) for x in targets}
+
+
+def _settings(census: Census) -> Iterator[tuple[Any, str]]:
+    """The arguments, and the texts that a variable, an attribute or a key began with."""
+    words = [x for each in sys.argv[1:] for x in each.split("=", 1)]
+    yield from (each for each in pairwise(["", *words]) if each[1])
+    for name in sorted({x for text in own_sources().values() for x in _VARIABLE.findall(text)}):
+        if not name.endswith(("RANK", "WORLD_SIZE")) and os.environ.get(name):
+            yield name, os.environ[name]
+    for known in (*census.roots.values(), *census.all()):
+        for key, mark in known.marks.items():
+            match mark:
+                case [str() | ["str", _] | ["text", "PosixPath" | "PurePosixPath", _] as node]:
+                    if 0 < len(text := str(plain_value(node))) <= _LONGEST:
+                        yield (*known.path, key), text
+
+
+def _texts_in(item: Any) -> list[str]:
+    """A container is judged by its ends."""
+    values = (
+        item.ends()
+        if type(item) is Items
+        else Items(item).ends()
+        if type(item) in BASES
+        else [item]
+    )
+    return [str(x)[:_LONGEST] for x in values if type(x) is str or is_a(x, PurePath)]

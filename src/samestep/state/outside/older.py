@@ -1,0 +1,95 @@
+"""What a checkpoint lacks if version 0.5 wrote it, though it does not name that as unsaved.
+
+That version saved nothing of a statement that waited for a step. And it left out what it took for
+no data, such as a list of tables, with only a name in the same list as the sinks.
+"""
+
+import ast
+import linecache
+from collections.abc import Collection, Iterator
+
+from samestep.core.carried import OLDER, listed
+from samestep.state.outside.exempt import MAKERS_OF_SINKS
+from samestep.state.outside.frames import instruction_at
+from samestep.state.outside.relative import own_sources, scopes_in, uses_results, word_of
+from samestep.state.outside.waits import Waits
+
+
+def lacking(waits: Waits, left: Collection[str], restored: Collection[str]) -> list[str]:
+    """`left` has the names in that list, and `restored` the last words of what it did save."""
+    found = [listed([name]) for name in left if not _holds_sinks(name.rpartition(".")[2])]
+    for code, offset in waits:
+        at = instruction_at(code, offset).positions
+        end = (at and at.end_lineno) or 0, (at and at.end_col_offset) or 0
+        tree = scopes_in("".join(linecache.getlines(code.co_filename)))[0]
+        start = (at and at.lineno) or 0, (at and at.col_offset) or 0
+        if lines := list(_begun(tree, start, end, restored)):
+            found.append(f"the statement in line {lines[0]}")
+        found += (
+            listed([word]) for word in sorted(_out_of_step(tree, start[0]).intersection(restored))
+        )
+    return [OLDER + each for each in found]
+
+
+def _out_of_step(tree: ast.AST, line: int) -> set[str]:
+    """The words of `on_metrics`, which lags behind the loop, and of a `groupby`, which is ahead."""
+    found = set[str]()
+    for node in ast.walk(tree):
+        match node:
+            case ast.FunctionDef(decorator_list=[head, *_]) | ast.Call(head):
+                is_ours = word_of(head) == "on_metrics"
+            case ast.keyword(name):
+                is_ours = name == "on_metrics"
+            case ast.For(_, ast.Call(head)):
+                is_ours = word_of(head) == "groupby" and node.lineno <= line <= (
+                    node.end_lineno or 0
+                )
+            case _:
+                is_ours = False
+        found.update(map(word_of, ast.walk(node)) if is_ours else ())
+    called = [x for x in ast.walk(tree) if type(x) is ast.FunctionDef and x.name in found]
+    return found | {word_of(x) for each in called for x in ast.walk(each)}
+
+
+def _begun(
+    outer: ast.AST, start: tuple[int, int], end: tuple[int, int], changing: Collection[str]
+) -> Iterator[int]:
+    """The lines of the expressions around this span that hold a value from earlier passes."""
+    for node in ast.iter_child_nodes(outer):
+        if isinstance(node, ast.expr | ast.stmt):
+            last = node.end_lineno or 0, node.end_col_offset or 0
+            if (node.lineno, node.col_offset) > start or last < end:
+                continue
+        match node:
+            case ast.ListComp() | ast.SetComp() | ast.DictComp() if type(outer) is not ast.Expr:
+                yield node.lineno
+            case ast.AugAssign():
+                yield node.lineno
+            case ast.BinOp(first) if (first.end_lineno or 0, first.end_col_offset or 0) <= start:
+                if any(word_of(each) in changing for each in ast.walk(first) if word_of(each)):
+                    yield node.lineno
+        targets = map(word_of, getattr(node, "targets", ()))
+        yield from _begun(node, start, end, {*changing, *targets})
+
+
+def _holds_sinks(word: str) -> bool:
+    """Whether the source gives it sinks, and nothing else."""
+    texts = own_sources().values()
+    makers = MAKERS_OF_SINKS - ({"submit"} if uses_results(texts) else set())
+    nodes = [x for text in texts if word in text for x in ast.walk(scopes_in(text)[0])]
+    given: dict[ast.AST, ast.AST] = {}
+    for node in nodes:  # An outer one comes first.
+        match node:
+            case ast.Assign([ast.Tuple(targets)], ast.Tuple(values)):
+                given.update(zip(targets, values, strict=False))
+            case ast.Assign(targets, value):
+                given.update(dict.fromkeys(targets, value))
+            case ast.withitem(value, ast.expr() as target):
+                given[target] = value
+            case ast.Call(ast.Attribute(target, "append" | "add" | "extend"), [value]):
+                given[target] = value
+            case _ if type(getattr(node, "ctx", None)) is ast.Store:
+                given.setdefault(node, node)
+    ours = (value for target, value in given.items() if word in map(word_of, ast.walk(target)))
+    made = [each for each in ours if ast.unparse(each) not in ("None", "[]", "{}")]
+    return bool(made) and all(type(x) is ast.Call and word_of(x.func) in makers for x in made)
