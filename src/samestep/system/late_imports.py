@@ -24,14 +24,15 @@ class _Finder:
     ) -> ModuleSpec | None:
         if name not in _waiting:
             return None
-        specs = (each.find_spec(name, path, target) for each in sys.meta_path if each is not cls)
+        rest = sys.meta_path[sys.meta_path.index(cls) + 1 :]  # An earlier one may be asking this.
+        specs = (each.find_spec(name, path, target) for each in rest)
         if (spec := next(filter(None, specs), None)) is None or spec.loader is None:
             return spec
         loader: Any = spec.loader
         run = loader.exec_module
 
         def exec_module(module: ModuleType) -> None:
-            del loader.exec_module
+            vars(loader).pop("exec_module", None)
             with _waiting[name]():
                 run(module)
 
