@@ -11,6 +11,6 @@ both sets are read whole, and need a choice if nine in ten keys pair up. `--as-i
 
 **Test.** `test_halves_that_share_an_extension_need_a_choice` and `test_series_of_archives_are_compared_as_wholes` in `tests/data/test_tar_columns.py`. All six cases failed before.
 
-**Cost.** Two sound sets of about one length that both count from 0 need `--as-is`, or their folders named. Such sets are read once more.
+**Cost.** Two sound sets with one extension and about one length that both count from 0 need `--as-is`, or their folders named. Such sets are read once more.
 
 **What is left.** Halves that differ only in the numbers of their archives look like shards that reuse keys, and pass. So do larger sets with a common extension whose first archives share no key.

@@ -11,6 +11,6 @@ A `.npy` that is named for labels or targets always needs a choice again. `--as-
 
 **Test.** `test_a_column_shows_in_its_contents_under_any_name` and `test_an_array_that_is_named_for_labels_needs_a_choice_whatever_it_holds` in `tests/data/test_not_tokens.py`. All nine cases failed before.
 
-**Cost.** Two sound corpora with equally many rows or documents need `--as-is`, or their files named. Series that begin or end with one token are read once more, or twice.
+**Cost.** Sound corpora with such signs need `--as-is`, or their files named. To count documents, a series is read once more. Equal counts [need a second sign](sound-corpora-taken-for-columns.md).
 
-**What no check can see.** A flat file of plain tokens, with no mark between its documents and no telling name or size, has the very bytes of a second corpus.
+**What no check can see.** A file of plain tokens, with unrelated lengths of documents and no telling name or size, has the very bytes of a second corpus.

@@ -220,9 +220,11 @@ def test_zeros_are_a_shard_if_so_named_and_of_their_own_size(corpus, indexed, na
     assert indexed(as_is=is_mask).records == 40 + rows
 
 
-def documents(count, length):
-    rows = np.random.default_rng(length).zipf(1.2, (count, length)) % 50_000 + 3
-    return np.concatenate([[*row[: length - at % 7], 2] for at, row in enumerate(rows)])
+def documents(count, length, seed=0):
+    """Those of one seed have lengths in proportion, as translations do."""
+    rows = np.random.default_rng([length, seed]).zipf(1.2, (count, length)) % 50_000 + 3
+    ends = (np.random.default_rng(seed).uniform(0.2, 1, count) * length).astype(int)
+    return np.concatenate([[*row[:end], 2] for end, row in zip(ends, rows, strict=True)])
 
 
 @pytest.mark.parametrize(
@@ -242,7 +244,7 @@ def documents(count, length):
 def test_a_column_shows_in_its_contents_under_any_name(corpus, indexed, first, second, sign):
     np.save(corpus / "articles", first)
     np.save(corpus / "extra", second)
-    with pytest.raises(UsageError, match=f"(?s)several kinds.*{sign}"):
+    with pytest.raises(UsageError, match=f"(?s)several kinds.*{sign}.*--as-is"):
         indexed(window=8)
     records = (first.size + second.size) // 8
     assert indexed(window=8, as_is=True).records == records
@@ -263,3 +265,17 @@ def test_an_array_that_is_named_for_labels_needs_a_choice_whatever_it_holds(corp
     with pytest.raises(UsageError, match="several kinds"):
         indexed()
     assert indexed(as_is=True).records == 55
+
+
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [(documents(200, 300, 1), documents(200, 90, 2)), (TOKENS[:20], TOKENS[20:])],
+    ids=["documents", "rows"],
+)
+def test_equal_counts_show_columns_only_with_another_sign(corpus, indexed, first, second):
+    np.save(corpus / "en", first)
+    np.save(corpus / "de", second)
+    assert indexed(window=8).records == (first.size + second.size) // 8
+    (corpus / "de.npy").rename(corpus / "tgt.npy")
+    with pytest.raises(UsageError, match="as many"):
+        indexed(window=8)

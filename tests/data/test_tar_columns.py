@@ -101,3 +101,10 @@ def test_halves_may_be_dealt_to_their_archives_in_other_ways(corpus, indexed):
         pack(corpus / f"masks/{shard}.tar", "png", range(1 - shard, 80, 2))
     with pytest.raises(UsageError, match="members of the same samples"):
         indexed()
+
+
+@pytest.mark.parametrize("names", [("coco/0", "laion/0"), ("shard-0", "shard-1")])
+def test_samples_with_the_same_several_members_are_whole(corpus, indexed, names):
+    for name, key in zip(names, ("cat/{}", "dog/{}"), strict=True):
+        pack(corpus / f"{name}.tar", "jpg txt", map(key.format, range(40)))
+    assert indexed().records == 80

@@ -82,7 +82,9 @@ class Selection:
     def size(self, path: str) -> int:
         return status.st_size if (status := self.status(path)) else 0
 
-    def ask_to_choose(self, cause: str, parts: Mapping[str, Collection[str]]) -> NoReturn:
+    def ask_to_choose(
+        self, cause: str, parts: Mapping[str, Collection[str]], *, is_guess: bool = False
+    ) -> NoReturn:
         """Stop, because these named sets of files should not be joined unless the user says so."""
         sizes = {name: sum(map(self.size, paths)) for name, paths in parts.items()}
         names = sorted(parts, key=lambda name: ("train" not in name, -sizes[name], name))
@@ -97,7 +99,7 @@ class Selection:
         example = f", as in --include {shlex.quote(glob)}" if glob else ""
         lines.append(
             f"Choose with --include or --exclude{example}. To join them on purpose, name each "
-            "file or folder, or give --include once for each"
+            "file or folder, or give --include once for each" + ", or pass --as-is" * is_guess
         )
         raise UsageError("\n".join(lines))
 

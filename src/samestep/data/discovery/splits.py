@@ -59,12 +59,17 @@ def check_columns(selection: Selection) -> None:
             for name, part in parts.items()
             if name != "ids"
         ):
-            selection.ask_to_choose("arrays of several kinds, by their names", parts)
+            selection.ask_to_choose("arrays of several kinds, by their names", parts, is_guess=True)
 
 
 def words_of(name: str) -> tuple[str, ...]:
     """The shards of one series have the same."""
     return _parse(compression.without_suffix(name))[1]
+
+
+def differ_by_role(one: str, other: str) -> bool:
+    words = set(words_of(one)) ^ set(words_of(other))
+    return any(ROLE.fullmatch(word) or COLUMN.fullmatch(word) for word in words)
 
 
 def grouped(paths: Iterable[str], key: Callable[[str], Hashable]) -> list[tuple[str, ...]]:

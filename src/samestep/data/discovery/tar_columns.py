@@ -51,6 +51,8 @@ def check(selection: Selection, jobs: int) -> None:
     def shared(one: tuple[str, ...], other: tuple[str, ...]) -> set[str]:
         if extensions(one).isdisjoint(extensions(other)):
             return keys(one).whole & keys(other).whole or keys(one).paired(keys(other))
+        if extensions(one) == extensions(other) and len(starts[one[0]].extensions) > 1:
+            return set()  # Their samples are whole.
         # Large corpora often have such sets, so their first archives decide whether all are read.
         if len(one + other) <= FEW_ARCHIVES or keys(one[:1]).paired(keys(other[:1]), share=0):
             return keys(one).paired(keys(other))
@@ -64,7 +66,7 @@ def check(selection: Selection, jobs: int) -> None:
                     ours, theirs = ("." + " .".join(sorted(extensions(x))) for x in (one, other))
                     parts = {ours: one, f"other {theirs}" if theirs == ours else theirs: other}
                     cause = f"different members of the same samples, such as {min(found)!r}, apart"
-                    selection.ask_to_choose(cause, parts)
+                    selection.ask_to_choose(cause, parts, is_guess=True)
 
 
 class _Keys:

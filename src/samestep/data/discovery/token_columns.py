@@ -34,7 +34,9 @@ def check(selection: Selection, inputs: Sequence[Input], jobs: int) -> None:
             for first, second in (one, other), (other, one):
                 if sign := _sign(first, second):
                     parts = {"tokens": first.files, sign: second.files}
-                    selection.ask_to_choose("arrays of several kinds, by their contents", parts)
+                    selection.ask_to_choose(
+                        "arrays of several kinds, by their contents", parts, is_guess=True
+                    )
 
 
 class _File:
@@ -65,6 +67,7 @@ class _File:
 class _Series:
     def __init__(self, files: Mapping[str, _File], jobs: int) -> None:
         self.files, self._jobs = files, jobs
+        self.count = sum(each.count for each in files.values())
         sample = max(files.values(), key=lambda each: each.count).sample()
         values, moves = np.unique(sample), np.count_nonzero(sample[1:] != sample[:-1])
         self.is_telling = moves >= FEWEST_TOKENS
@@ -105,12 +108,23 @@ def _sign(tokens: _Series, other: _Series) -> str | None:
             return "small numbers, like classes or lengths"
         if _are_copies(tokens.head(), other.head()):
             return "the same tokens again, like targets"
-    if tokens.rows == other.rows >= _FEWEST_RECORDS:
+    # Sound corpora are often cut to equal counts, so those need a second sign.
+    by_name = splits.differ_by_role(min(tokens.files), min(other.files))
+    if tokens.rows == other.rows >= _FEWEST_RECORDS and (by_name or tokens.count != other.count):
         return f"as many, {other.rows:,} rows"
     for mark, theirs in zip(tokens.edges, other.edges, strict=True):
-        if mark == theirs and tokens.documents(mark) == other.documents(mark) >= _FEWEST_RECORDS:
+        if mark != theirs or not (by_name or _vary_together(tokens, other, mark)):
+            continue
+        if tokens.documents(mark) == other.documents(mark) >= _FEWEST_RECORDS:
             return f"as many, {other.documents(mark):,} documents"
     return None
+
+
+def _vary_together(one: _Series, other: _Series, mark: Any) -> bool:
+    """Whether their first documents grow and shrink alike, beyond chance."""
+    ours, theirs = (np.sign(np.diff(np.flatnonzero(x.head() == mark), 2)) for x in (one, other))
+    signs = ours[: len(theirs)] * theirs[: len(ours)]
+    return bool(signs.sum() > 5 * np.count_nonzero(signs) ** 0.5)
 
 
 def _are_copies(tokens: NDArray[Any], other: NDArray[Any]) -> bool:
