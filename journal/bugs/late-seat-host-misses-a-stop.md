@@ -1,15 +1,12 @@
-# A host with a seat that had just missed a stop waited ten minutes
+# A host with a seat that has just missed a stop waits ten minutes (open)
 
 **Found by** the work on [`slow-host-misses-a-stop`](slow-host-misses-a-stop.md).
 
-**How it showed.** The other two had resumed and stopped the job. The third waited for a next launch, though the shared folder had the stop.
+**How it shows.** The other two have stopped the job. The third waits for a next launch and then exits 69, though the shared folder has the stop.
 
-**Cause.** It looked there only while no coordinator answered, and its own always did.
+**Cause.** It looks there only while no coordinator answers, and its own always does.
 
-**Fix.** Only other hosts' coordinators count. The halt must be of a run that this host's ledger lacks, so one that is early for the next run still waits.
+**A failed attempt.** It was let go with 75 if its ledger lacked that run's end, and no other host answered. That [blocked a resume](first-host-back-exits-and-resume-hangs.md), and was taken back.
+A late host and the first one back have the same disk and see the same folder, and the next run may need the seat. With no shared folder, no host can tell the two apart either.
 
-**What is left.** With no shared folder, nothing tells a late host from an early one, so it exits 69 after ten minutes, as the manual says. So does a host with a seat and an empty disk, which may be the first of a requeue.
-
-**Test.** `test_a_host_with_a_seat_that_has_just_missed_a_stop_exits_with_its_code`.
-
-**Cost.** A host that sat the last run out, and is launched within three time-outs of its stop, exits 75 if no other comes within six.
+**Test.** `test_a_host_with_a_seat_that_has_just_missed_a_stop_exits_with_its_code`, an expected failure.

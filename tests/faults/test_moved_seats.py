@@ -168,18 +168,6 @@ def test_a_spare_that_has_just_missed_a_stop_exits_with_its_code(make, tmp_path)
     assert job.launch(4, machine_timeout=0.5).code(4) == Exit.STOPPED
 
 
-def test_a_host_with_a_seat_that_has_just_missed_a_stop_exits_with_its_code(make, tmp_path):
-    job = make(Punctual, hosts=3, spares=1, checkpoint_dir=tmp_path / "shared")
-    job.hosts[2] = 4
-    job.launch(machine_timeout=60).ask_through(job.hosts)
-    job.status(lambda now: job.all_vote(now) and len(now.agents) == 3 and now.committed_steps)
-    for hosts in (1, 2, 4), (1, 2):
-        goes_on(job if 4 in hosts else job.launch(*hosts))
-        job.stop()
-        assert {job.code(host) for host in hosts} == {Exit.STOPPED}
-    assert job.launch(4, machine_timeout=0.5).code(4) == Exit.STOPPED
-
-
 class Unmoving(Launched):
     hook = """
 import sys

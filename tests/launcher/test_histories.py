@@ -14,10 +14,11 @@ from samestep.core.errors import DataError, UsageError
 from samestep.launcher.outdated import retire_outdated_ledgers
 from samestep.launcher.renumber import note_new_name, renumber
 from samestep.protocol.consensus import Block, Outline, Write
+from samestep.storage.archive import Archive
 from samestep.storage.last_commit import LastCommit
 from samestep.storage.ledger import Ledger
 from samestep.storage.run_files import RunFiles
-from tests.launcher.hosts import Hosts, entries_in, kill_all, steps_in
+from tests.launcher.hosts import Hosts, entries_in, kill_all, network_of_this_process, steps_in
 
 pytestmark = pytest.mark.slow
 SHARED = "--checkpoint-dir", "shared"
@@ -246,9 +247,8 @@ def test_a_waiting_agent_follows_coordinators_that_took_up_the_history(shell):
     kill_all(shell, new)
 
 
-def test_a_ledger_whose_last_commit_alone_has_diverged_is_not_changed(shell):
-    program = shell.script, "--gate", "open"
-    job = Hosts(shell, "ABC", *program)
+def ledger_that_ends_in_a_commit(shell, *options):
+    job = Hosts(shell, "ABC", *options, shell.script, "--gate", "open")
     job.reach(10)
     own = shell.folder / "A/coordinator-0"
 
@@ -259,7 +259,26 @@ def test_a_ledger_whose_last_commit_alone_has_diverged_is_not_changed(shell):
 
     shell.until(is_settled)
     job.kill()
-    before = entries_in(own)
+    return own
+
+
+def test_a_spare_whose_last_commit_a_requeue_gave_up_can_take_a_seat(shell):
+    before = entries_in(ledger_that_ends_in_a_commit(shell, *SHARED))
+    shutil.rmtree((archive := Archive(shell.folder / "shared")).path, ignore_errors=True)
+    archive.create(before[:-1])
+    options = *SHARED, "--spares", 1, "--machine-timeout", 60, *shell.endless
+    early = Hosts(shell, "DEFA", *options, without="DEF")
+    shell.until((shell.folder / "A/agent-3").exists)  # It has looked at the shared history.
+    job = Hosts(shell, "DEFA", *options, without="A")
+    shell.status_when(lambda now: len(now.agents) == 4 and now.committed_steps > 10, job.target)
+    shell.until(lambda: archive.length() > len(before))
+    new = f"{network_of_this_process()}.{ord('A')}:29610"
+    assert new in job.target.replace_coordinator(job.target.addresses[0], new, 120)
+    kill_all(shell, *early.commands, *job.commands)
+
+
+def test_a_ledger_whose_last_commit_alone_has_diverged_is_not_changed(shell):
+    before = entries_in(own := ledger_that_ends_in_a_commit(shell))
     for name in "B/coordinator-1", "C/coordinator-2":  # As if adopted just before that commit.
         shutil.rmtree(shell.folder / name)
         with closing(Ledger(shell.folder / name, coordinators=3)) as ledger:

@@ -42,7 +42,7 @@ from samestep.launcher.handover import (
 )
 from samestep.launcher.hosts import await_own_name
 from samestep.launcher.logs import log_as
-from samestep.launcher.missed_end import entries_known, note_missed_end, shared_halt
+from samestep.launcher.missed_end import note_missed_end, shared_halt
 from samestep.launcher.mounts import require_ledgers_folder
 from samestep.launcher.occupancy import occupy
 from samestep.launcher.options import AgentOptions, check_coordinator_count
@@ -167,7 +167,6 @@ def _serve(supervisor: "OneMachine", home: RunFolder, names: list[str]) -> RunRe
         if commands.coordinators:
             found = heritages(home, commands.coordinators, commands.addresses, shared)
             supervisor.commands = replace(commands, heritages=found)
-            supervisor.entries_known = entries_known(home)
             home.attend()
             home.publish(note)
         supervisor.seating.evidence = evidence_of(home, commands)
@@ -209,7 +208,6 @@ class OneMachine(Supervisor):
         self._looking: asyncio.Future[Halt | None] | None = None
         self._looked_at, self._entries_at_first = 0.0, 0
         self._shared_halt: Halt | None = None
-        self.entries_known = 0  # To this host when it was launched, if it has a seat.
         self._gone_at: float | None = None  # When the notice of a SIGTERM runs out.
         self._is_early = False  # Whether it has met coordinators whose run had ended.
         self._is_refused = False  # Whether it has met those of another job.
@@ -368,8 +366,8 @@ class OneMachine(Supervisor):
 
     def leaderless(self) -> None:
         words = self.client.words.values()
-        if any(word.coordinator.address not in self.commands.own_addresses for word in words):
-            self._heard_at = time.monotonic()
+        # Its own coordinator counts, since the next run may need that seat.
+        self._heard_at = time.monotonic() if words else self._heard_at
         if any(word.coordinator.waiting_for == SPENT for word in words):
             self._come_early()
         elif why := other_job.by_coordinators(words, self.commands, has_joined=self._has_started):
@@ -407,16 +405,13 @@ class OneMachine(Supervisor):
         is_due = time.monotonic() > self._looked_at + max(_LOOK_S, self.commands.machines / 2)
         if shared and (self._has_started or self._finds_nobody) and is_due and not self._looking:
             self._looked_at = time.monotonic()
-            known = self._entries_at_first if self._has_started else self.entries_known
-            self._looking = on_a_thread(partial(shared_halt, shared, known))
+            self._looking = on_a_thread(partial(shared_halt, shared, self._entries_at_first))
 
     @property
     def _finds_nobody(self) -> bool:
         """Whether no coordinator has answered for longer than a next launch would need to come."""
         options = self.commands.options
         silent_s = time.monotonic() - self._heard_at
-        if self.commands.coordinators and (self.client.has_leader or not self.entries_known):
-            return False  # A job that goes on with empty disks needs this host for its next run.
         return not options.pool and silent_s > _LATE_TIMEOUTS * options.machine_timeout
 
     def _just_missed(self, halt: Halt) -> bool:

@@ -7,7 +7,7 @@ from samestep.core.entries import Halt
 from samestep.core.errors import DataError, UsageError
 from samestep.launcher.run_folder import RunFolder
 from samestep.storage.archive import Archive
-from samestep.storage.ledger import most_advanced_log, read_log
+from samestep.storage.ledger import most_advanced_log
 from samestep.storage.run_files import RunFiles
 from samestep.system.paths import Location
 
@@ -19,14 +19,6 @@ def shared_halt(shared: Location, known: int) -> Halt | None:
         if isinstance(last, Halt):
             return last
     return None
-
-
-def entries_known(home: RunFolder) -> int:
-    """Up to the halt of the last run that this host took part in. It is 0 if it has no ledger."""
-    with suppress(DataError, OSError):
-        if length := max((read_log(each).position.length for each in home.ledgers()), default=0):
-            return max(length + 1, home.note().ended_with)  # A ledger may lack the halt itself.
-    return 0
 
 
 def note_missed_end(home: RunFolder, run: int) -> None:

@@ -10,8 +10,10 @@ import time
 from collections.abc import Collection
 from contextlib import closing, suppress
 from dataclasses import replace
+from functools import partial
 from itertools import cycle, islice
 from math import inf
+from pathlib import Path
 from typing import TYPE_CHECKING
 
 from samestep.client import Client
@@ -21,11 +23,14 @@ from samestep.core.messages.seats import Evidence, Offer, Summons
 from samestep.core.messages.status import Presence
 from samestep.core.seats import Holding, Seats
 from samestep.launcher.handover import note_company
+from samestep.launcher.outdated import retire_outdated_ledgers
 from samestep.launcher.renumber import former_name, host_of, mark_host
 from samestep.launcher.run_folder import RunFolder
 from samestep.protocol.choice_of_seats import Outset, ports_of
 from samestep.protocol.succession import host_in, moved_to
-from samestep.storage.ledger import read_log
+from samestep.storage.ledger import DATABASE, read_log
+from samestep.storage.run_files import RunFiles
+from samestep.system.event_loop import on_a_thread
 from samestep.system.lock import is_locked
 from samestep.transport.tcp import split_address
 
@@ -72,6 +77,7 @@ class Seating:
         self._home, self._listed = RunFolder(commands.folder), Seats.of(commands.addresses)
         self._seats = commands.seats or self._listed
         self._summoned: dict[str, float] = {}
+        self._sorting: dict[Path, tuple[asyncio.Future[None], float]] = {}
         self._every_s = max(1.0, max(commands.crew, commands.machines) / _OFFERS_A_SECOND)
         self.attends = bool(commands.coordinators)  # Whether commands can reach the job by --dir.
         self._offered: tuple[Offer | None, float] = None, -inf
@@ -146,11 +152,24 @@ class Seating:
         is_running = time.monotonic() < self._summoned.get(summons.address, -inf) + _SUMMONS_S
         # Hosts may share a --dir. The leader then summons another, or waits until it is free.
         with suppress(OSError, DataError):
-            if is_running or not is_locked(folder):
+            if is_running or (not is_locked(folder) and self._is_sorted_out(folder)):
                 mark_host(folder, self._host)
                 self._summoned[summons.address] = time.monotonic()
                 if not self.attends:  # Commands would take the spare's ledger for the job's.
                     self.note()
+
+    def _is_sorted_out(self, ledger: Path) -> bool:
+        """Since this host's launch, the shared history may have gone on without its last entry."""
+        shared = self._supervisor.commands.options.checkpoint_dir
+        if not (self._outset and shared and (ledger / DATABASE).exists()):
+            return True
+        if ledger not in self._sorting:
+            sort = partial(retire_outdated_ledgers, RunFiles(ledger), shared, has_new_company=True)
+            self._sorting[ledger] = on_a_thread(sort), time.monotonic() + _SUMMONS_S
+        sorting, give_up = self._sorting[ledger]
+        if is_done := sorting.done():
+            del self._sorting[ledger]
+        return is_done or time.monotonic() > give_up
 
     def _enter(self, seats: Seats) -> None:
         supervisor, addresses, before = self._supervisor, in_order(seats), self._seats
