@@ -57,6 +57,25 @@ def test_a_pool_turns_away_a_machine_on_which_every_step_hangs(monkeypatch, is_n
     assert [*job.turned_away] == [odd] and "hang" in job.turned_away[odd]
 
 
+def test_a_job_does_not_keep_growing_back_to_a_machine_that_hangs(monkeypatch):
+    job = Unattended([1] * 3, machines=3, min_machines=2)
+    hang_steps(monkeypatch, odd := job.agents()[0])
+    job.world.run(120)
+    view, cursor = job.referee.history.view, job.referee.history.cursor
+    job.world.run(60)
+    assert job.referee.history.view == view and odd.machine not in view.machines
+    assert job.referee.history.cursor > cursor and not job.turned_away
+
+
+def test_no_machine_is_turned_away_for_a_hang_that_ends_as_it_is_left_out(monkeypatch):
+    job = Unattended([1] * 3, machines=3, min_machines=2, pool=True)
+    with monkeypatch.context() as outage:  # As of a file that only its slot reads.
+        hang_steps(outage, reader := job.agents()[0])
+        assert job.world.run(120, lambda: reader.machine not in job.referee.history.view.machines)
+    comes_to(job, job.referee.history.cursor + 20)
+    assert not job.turned_away and has_place(job, reader)
+
+
 @pytest.mark.parametrize("hang", [drop_joins, hang_steps])
 @pytest.mark.parametrize("workers", [1, 2])
 @pytest.mark.parametrize(

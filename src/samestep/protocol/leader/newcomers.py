@@ -7,7 +7,7 @@ or in a pool whose run has committed a step. Otherwise the agents are starting o
     It is turned away if its               As soon as
     program, libraries or processor differ it has called `join`, often before it has a place
     program fails, or keeps crashing       its agent gives up on it
-    workers hang in a step                 others have ended that step in less time
+    workers hang in two steps in a row     others have ended each in less time
     proof has other bits                   that shows, if slots move between the job's ranks
 
 Where slots do not move, a program's results may depend on its rank, so a trial settles the proof.
@@ -190,8 +190,15 @@ class Newcomers:
         if had_s is None or agent in self._term.members:
             return ""
         self._roster.note_slow([agent])
+        if agent not in self._roster.hung_once:  # What it waited for may have come just then.
+            self._roster.hung_once.add(agent)
+            return ""
         why = f"its workers hang: they had {had_s:g} s for a step that others then ended in less"
-        return why if self._roster.policy.pool or heartbeat.is_newcomer else ""
+        if self._roster.policy.pool or heartbeat.is_newcomer:
+            return why
+        self._port.warn(f"{heartbeat.machine.address} is now the last spare to be used: {why}")
+        self._roster.hung_again.add(agent)
+        return ""
 
     def _lack_of_memory(self, heartbeat: Heartbeat) -> str:
         failure = heartbeat.failure

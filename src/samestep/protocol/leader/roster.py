@@ -56,6 +56,9 @@ class Roster:
         self.notices: dict[int, float] = {}  # When each agent that has had notice will be gone,
         self.going: set[int] = set()  # and those members that the next view is to leave out.
         self.unstarted: set[int] = set()  # See `unstarted.py`. They are out until the next commit.
+        # Those that hung in their last step, and in their last two. See `newcomers`.
+        self.hung_once: set[int] = set()
+        self.hung_again: set[int] = set()
         self.benched: Callable[[], Collection[str]] = tuple  # By home. See `SuspectRecord`.
 
     def hear(self, heartbeat: Heartbeat, now: float) -> bool:
@@ -126,6 +129,7 @@ class Roster:
         self._agent_by_home = {at: x for at, x in self._agent_by_home.items() if x not in agents}
         self._callers -= agents
         self._newcomers -= agents
+        self._forget_hangs(agents)
         for agent in agents:
             del self._gone_at[agent]
             self._slow_at.pop(agent, None)
@@ -237,11 +241,16 @@ class Roster:
         self.links.note(links, self._now)
 
     def step_passed(self, machines: Iterable[Machine], *, replay: bool) -> None:
-        agents = (machine.id for machine in machines)
+        agents = [machine.id for machine in machines]
+        self._forget_hangs(() if replay else agents)
         self.links.passed(agents, self._now, self.policy.machine_timeout_s, replay=replay)
         self.needs_checkpoint, self.unstarted = False, self.unstarted if replay else set()
         self._silences.clear()
         self.keep_slow()
+
+    def _forget_hangs(self, agents: Collection[int]) -> None:
+        self.hung_once.difference_update(agents)
+        self.hung_again.difference_update(agents)
 
     def failing_links(self) -> str:
         """Names the links that have failed since a step last passed, if any have."""
@@ -254,7 +263,8 @@ class Roster:
     @property
     def _avoided(self) -> set[int]:
         homes = self._agent_by_home
-        return self.unstarted.union(homes[each] for each in self.benched() if each in homes)
+        benched = (homes[each] for each in self.benched() if each in homes)
+        return self.unstarted.union(self.hung_again, benched)
 
     @property
     def _quiet(self) -> bool:
