@@ -118,6 +118,14 @@ def test_a_job_goes_on_after_a_flipped_bit(shell, when, bit, balance):
     assert "samestep_suspects 1.0" in shell.run("metrics", "--dir", "run").out
 
 
+def test_two_machines_that_differ_from_three_are_both_named(shell):
+    loop = "if n == 11 and rank > 2 and once(f'flipped{rank}'): flip(state['w'], rank)"
+    job = Job(shell, machines=5, loop=loop)
+    halted = job.with_fault(code=4)
+    assert sorted(re.findall(r"agent-(\d)\)", halted.messages[-1])) == ["3", "4"]
+    assert model(job.fork_from(halted)) == job.sound_model()
+
+
 def test_one_of_a_machines_workers_is_outvoted(shell):
     job = Job(shell, "--workers", 2, loop=f"if {WHEN['once']}: flip(state['w'], 0)")
     assert model(job.with_fault()) == job.sound_model()

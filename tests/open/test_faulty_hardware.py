@@ -4,7 +4,6 @@ import re
 
 import pytest
 
-from tests.faults.test_wrong_states import Job, model
 from tests.interface.small_jobs import result, run, status, write
 from tests.open.expected import expect, open_bug
 
@@ -49,14 +48,6 @@ def test_each_message_after_a_flipped_bit_has_a_fork_that_gives_the_right_model(
 def test_a_change_that_the_program_makes_once_on_one_rank_stops_the_job(shell):
     write(shell, loop="if (n, job.rank) == (7, 2) and once('changed'): state['w'] += 1")
     expect(ended(shell).process.returncode == 4)
-
-
-@open_bug("two-faulty-machines-go-unnamed")
-def test_three_sound_machines_outvote_two_faulty_ones(shell):
-    loop = "if n == 11 and rank > 2 and once(f'flipped{rank}'): flip(state['w'], rank)"
-    job = Job(shell, machines=5, loop=loop)
-    assert model(job.fork_from(job.with_fault(code=4))) == job.sound_model()
-    expect(len(job.suspects()) == 2)
 
 
 @pytest.mark.parametrize("audit", [0, 0.01])

@@ -42,6 +42,12 @@ def _judge(term: Term, view: View, tally: Tally) -> Finding | Tie:
     seats = _seats(view)
     machines = {seats[rank] for rank in odd}
     others = {seats[rank] for rank in tally.compared_ranks()} - machines
+    if 1 < len(machines) < len(others):
+        names = " and ".join(sorted(f"{each.address} ({each.home})" for each in machines))
+        raise MustHalt(
+            Exit.NOT_REPRODUCIBLE,
+            f"{tally.difference} The machines at {names} differ from the other {len(others)}.",
+        )
     if len(machines) > 1 or len(others) < LEAST_MACHINES - 1:
         raise MustHalt(Exit.NOT_REPRODUCIBLE, tally.difference)
     machine = machines.pop()
