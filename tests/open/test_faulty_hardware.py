@@ -4,7 +4,7 @@ import re
 
 import pytest
 
-from tests.interface.small_jobs import result, run, status, write
+from tests.interface.small_jobs import result, run, write
 from tests.open.expected import expect, open_bug
 
 pytestmark = pytest.mark.slow
