@@ -6,6 +6,8 @@ import pytest
 
 from samestep.core.messages.workers import Admit, FirstState, FirstWanted, Unhurried
 from samestep.core.reduce.arithmetic import checksum
+from samestep.protocol.member import first_state
+from samestep.protocol.member.blocks.swarm import Swarm
 from samestep.protocol.member.first_state import FirstStates
 
 from .job import simulate
@@ -50,3 +52,10 @@ def test_each_worker_that_asks_for_the_first_state_is_answered(answers):
 def test_a_request_that_is_forgotten_is_caught(answers):
     with plant(FirstStates.want, "self._waiting.append(worker)", "pass"), pytest.raises(Violation):
         run_seeds()
+
+
+def test_a_machine_that_says_nothing_of_its_damaged_copy_is_given_up(answers, monkeypatch):
+    monkeypatch.setattr(first_state, "PATIENCE_S", 10.0)
+    monkeypatch.setattr(Swarm, "withdraw", lambda *_: None)
+    run_seeds()
+    assert answers[False]

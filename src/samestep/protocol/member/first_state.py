@@ -17,7 +17,7 @@ from samestep.protocol.member.worker import Worker
 
 _KIND = "first state"
 _NO_COPY: Bytes = np.zeros(1, np.uint8)
-PATIENCE_S = 60.0  # For a machine that sends nothing, as when its copy turns out to be damaged.
+PATIENCE_S = 60.0  # For a machine that sends nothing.
 
 
 class FirstStates:
@@ -71,13 +71,18 @@ class FirstStates:
         assert context.view is not None
         then = partial(self._answered, label)
         if place != context.place:
-            self._swarm.want(label, context.view.machines[place], then)
+            if label not in self._swarm.of_kind(_KIND):  # To ask again would restart the patience.
+                self._swarm.want(label, context.view.machines[place], then)
         elif (0, digest) in context.port.disk.files():
-            stored = Stored(0, digest, partial(then, _NO_COPY))
+            stored = Stored(0, digest, partial(self._lack, label))
             self._swarm.want(label, context.me, then, stored=stored)
         else:
-            self._swarm.offer(label, _NO_COPY)
-            then(_NO_COPY)
+            self._lack(label)
+
+    def _lack(self, label: Label) -> None:
+        self._swarm.withdraw(label)
+        self._swarm.offer(label, _NO_COPY)
+        self._answered(label, _NO_COPY)
 
     def _answered(self, label: Label, state: Bytes) -> None:
         if len(state) == len(_NO_COPY):

@@ -104,6 +104,13 @@ class Swarm:
         entry.download = Download(self._port, order, self._kept, serve, self.on_damage)
         entry.download.begin()
 
+    def withdraw(self, label: Label) -> None:
+        """Takes back a want. Peers that still wait for its list get what is offered next."""
+        if (entry := self._entries.get(label)) and entry.download:
+            entry.download.end()
+            entry.download, entry.is_provided = None, False
+            entry.takers = {}
+
     def drop(self, label: Label) -> None:
         if (entry := self._entries.pop(label, None)) and entry.download:
             entry.download.end()
