@@ -59,6 +59,7 @@ def every(k):
 def report(): {}
 """
 MADE = "class A:\n  def __init__(self): {}\n  @classmethod\n  def new(cls): return cls()"
+HOLDS = "class A:\n  def __init__(self): self.f = {}\n  def f(self): {}\na = A()"
 LOGGER = """
 import swanlab
 class Log:
@@ -71,6 +72,10 @@ CORRECT = {
     "wraps": (WRAPS.format("@functools.wraps(f)", "print(1)"), "report()"),
     "a decorator with arguments": (FACTORY.format("print(1)"), "report()"),
     "a class method": (MADE.format("pass"), "print(A.new())"),
+    "a held builtin": ("class L(list): pass\na = L(); a.count = a.count", "a.count(1)"),
+    "an item of jax": ("import jax; a = jax.numpy.zeros(9)", "a = a.at[n].set(1)"),
+    "a held method": (HOLDS.format("self.f", "print(1)"), "a.f()"),
+    "a wrapped method": (HOLDS.format("functools.wraps(self.f)(lambda: 1)", "print(1)"), "a.f()"),
     "keywords": ("def f(**k): k['log'](1)", "f(log=print)"),
     "callbacks": (LOGGER, "for each in callbacks: each.on_best(n)"),
     "mlflow": ("import mlflow", "mlflow.log_metric('a', n); mlflow.set_tag('best', n)"),
@@ -121,7 +126,7 @@ CORRECT = {
 
 @pytest.mark.parametrize("case", CORRECT)
 def test_a_line_behind_the_best_loss_resumes(program, stand_ins, case):
-    for library in ("torch", "transformers", "pandas"):
+    for library in ("torch", "transformers", "pandas", "jax"):
         if library in case:
             pytest.importorskip(library)
     before, line = CORRECT[case]
@@ -142,6 +147,7 @@ MISTAKEN = {
     "a decorator": (C + WRAPS.format("", "c.srand(1)"), "report()", ""),
     "a decorator with arguments": (C + FACTORY.format("c.srand(1)"), "report()", ""),
     "a class method": (C + MADE.format("c.srand(1)"), "A.new()", ""),
+    "a held method": (C + HOLDS.format("self.f", "c.srand(1)"), "a.f()", ""),
     "a subclass": (
         C + MADE.format("pass") + "\nclass B(A):\n  def __init__(self): c.srand(1)",
         "B.new()",
@@ -187,3 +193,10 @@ def test_so_is_a_patch_whose_result_is_printed(program, stand_ins):
     stand_ins(before := "import unknown; x = 0")
     run = program.write(before, "if not x: print(unknown.patch_torch()); x = 1").run()
     assert run.carried.unsaved
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="jax-at-set-taken-for-lost-effect")
+def test_a_callback_that_is_called_by_a_computed_name_leaves_nothing_unsaved(program):
+    before = "class A:\n  def on_best(self): print(1)\na, x, event = A(), 0, 'best'"
+    run = program.write(before, "if not x: getattr(a, 'on_' + event)(); x = 1").run()
+    assert not run.carried.unsaved

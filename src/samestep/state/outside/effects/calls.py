@@ -18,6 +18,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from samestep.state.jax.values import is_array
 from samestep.state.outside.effects.libraries import (
     GIVE_HANDLES,
     UNDOES,
@@ -289,6 +290,8 @@ class Calls:
             return []
         if owner.value is None:
             return [_DATA] if owner is _DATA else []
+        if name == "at" and is_array(owner.value):  # Whatever follows makes a new array.
+            return [Library("jax.Array.at()")]
         held = attributes_of(owner.value)
         layers = held["_modules"] if is_a(held.get("_modules"), dict) else {}
         value = getattr_static(owner.value, name, layers.get(name))
@@ -307,6 +310,11 @@ class Calls:
             value.__self__, ModuleType | None
         ):
             owners = self._of_value(value.__self__)
+            if value.__name__ in attributes_of(value.__self__):
+                # That name would lead back here, or to a wrapper of this.
+                found = self._of_value(value.__func__) if kind is MethodType else [_DATA]
+                is_seen = all(type(each) is Own for each in owners)
+                return [_DATA if is_seen and type(x) is Library else x for x in found]
             return [x for each in owners for x in self._attribute(each, value.__name__)]
         if kind in (partial, staticmethod, classmethod):
             return self._of_value(value.func if kind is partial else value.__func__)

@@ -1,0 +1,15 @@
+# JAX's `.at[i].set()` was taken for a library's lost effect
+
+**Found by** an independent test with 31 new scripts.
+
+**How it showed.** With `curve = curve.at[epoch].set(loss)` behind a counter, a long job's resume and every fork exited 2. 0.5.0 did so too.
+
+**Cause.** Nothing showed whose method `set` was, and its name is a setter's.
+
+**Fix.** If the variable holds a JAX array, what follows its `at` is JAX's arithmetic.
+
+**Test.** "an item of jax" in `tests/state/test_guarded_output.py`.
+
+**Cost.** None.
+
+**What is left.** The same test found that a call by a computed name, `getattr(callback, name)()`, is refused in this way. That was not tried, and has an expected failure in the same file.
