@@ -82,3 +82,12 @@ def test_a_disk_that_was_put_back_makes_no_majority_while_its_machine_remembers(
     shell.run("adopt", "--dir", "C")
     Hosts(shell, "EBC", "--until", 4, *shell.endless).ends_with(75)
     Hosts(shell, "EBC", *options).ends_with(75)
+
+
+def test_checkpoints_that_an_adoption_gave_up_refuse_no_later_start(shell):
+    Hosts(shell, "ABCG", "--until", 3, *shell.endless).ends_with(75)
+    Hosts(shell, "ABG", "--until", 12, *shell.endless).ends_with(75)
+    shutil.rmtree(shell.folder / "G/coordinator-2")
+    shell.run("adopt", "--dir", "C")
+    for until in 5, 7:
+        Hosts(shell, "CEFG", "--until", until, *shell.endless).ends_with(75)

@@ -20,6 +20,7 @@ from .world import Violation, World, require
 def test_a_job_has_one_history_wherever_it_is_launched():
     events = sum((run_seed("launches", seed) for seed in range(20)), Counter())
     assert events.keys() >= {"seat moved", "resumed", "refused", "disk rollback"}
+    assert "no sign is left" not in events
 
 
 class Heedless(Launcher):

@@ -32,7 +32,7 @@ from samestep.core.seats import Seats
 from samestep.launcher import other_job
 from samestep.launcher.commands import Commands
 from samestep.launcher.early_stop import stop_at_sigterm
-from samestep.launcher.evidence import evidence_of
+from samestep.launcher.evidence import evidence_of, give_up_checkpoints
 from samestep.launcher.handover import (
     hand_over,
     heritages,
@@ -314,6 +314,8 @@ class OneMachine(Supervisor):
         note_company(home, commands.coordinators, commands.addresses)
         if first is not None and not self.seating.attends:
             hand_over(home, commands.addresses, first)
+        if first and (shown := self.seating.evidence) and shown.steps > first.committed_steps:
+            give_up_checkpoints(home, commands, first.committed_steps)
         super().meet_leader(first)
         if not commands.options.pool:
             self.seating.note()
