@@ -12,7 +12,7 @@ pytestmark = pytest.mark.slow
 
 JOB = """
 import os, pathlib, sys, time
-rank = os.environb[b"RANK"].decode()  # Unwatched, so that only a kill starts a worker again.
+rank = os.environb[b"RANK"].decode() if os.path.exists("unwatched") else os.environ["RANK"]
 chosen = rank == sys.argv[1]
 if chosen:
     os.environ["SCALE"] = "3"
@@ -98,19 +98,24 @@ def test_machines_that_swap_ranks_by_way_of_a_spare(shell, chosen, workers):
 
 @pytest.mark.parametrize("workers", [1, 2])
 @pytest.mark.parametrize("chosen", [0, 1])
-def test_a_worker_that_is_replaced_after_a_shrink(shell, chosen, workers):
+@pytest.mark.parametrize("is_watched", [True, False])
+def test_a_worker_that_is_replaced_after_a_shrink(shell, chosen, workers, is_watched):
+    """One that is seen to read its rank also starts again as it becomes rank 0."""
+    starts = 2 + is_watched
+    if not is_watched:
+        (shell.folder / "unwatched").touch()
     job = Job(shell, chosen * workers, "--workers", workers, "--min-machines", 1)
     lost = job.strike(0, machine=True)
     survivor = job.strike(0, machine=False)
     job.strike(0, machine=False)
     assert job.status.world_size == workers
-    assert job.run.out.count(f"started as 0 under {survivor.pid}") == 2
+    assert job.run.out.count(f"started as 0 under {survivor.pid}") == starts
     lost.resume()
     job.ends_as_without_faults()
     # A lone worker that gets to the end before the other machine is back is restarted to replay.
     views = LedgerReader.read(shell.folder / "run").history.recent_views
     replays = any(each.world_size == 1 and "to match" in each.reason for each in views)
-    assert job.run.out.count(f"started as 0 under {survivor.pid}") == 2 + replays
+    assert job.run.out.count(f"started as 0 under {survivor.pid}") == starts + replays
 
 
 LATE_IMPORT_JOB = """

@@ -52,7 +52,10 @@ def _judge(term: Term, view: View, tally: Tally) -> Finding | Tie:
         raise MustHalt(Exit.NOT_REPRODUCIBLE, tally.difference)
     machine = machines.pop()
     sound_at, difference, doubt = _weigh(term, view, tally.difference, odd, tally.since)
-    doubt = _RANK_0 if 0 in odd else doubt * (machine.home not in term.history.suspects.latest)
+    # Workers that have all just been restored may all lack the same data, so they confirm nothing.
+    is_tried = any(at < sound_at or not at for rank, at in tally.since.items() if rank not in odd)
+    is_relapse = is_tried and machine.home in term.history.suspects.latest
+    doubt = _RANK_0 if 0 in odd else doubt * (not is_relapse)
     doubt = _PLAIN if tally.differs_plainly else doubt
     return suspects.convict(
         term, machine, Wrong.STATE, sound_at, difference, odd_ranks=odd, doubt=doubt
