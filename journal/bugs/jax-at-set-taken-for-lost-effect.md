@@ -4,7 +4,7 @@
 
 **How it showed.** With `curve = curve.at[epoch].set(loss)` behind a counter, a long job's resume and every fork exited 2. 0.5.0 did so too.
 
-**Cause.** Nothing showed whose method `set` was, and its name is a setter's.
+**Cause.** Any `set` of a common library counted as a setting.
 
 **Fix.** If the variable holds a JAX array, what follows its `at` is JAX's arithmetic.
 

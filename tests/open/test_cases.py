@@ -12,13 +12,7 @@ from tests.open.expected import expect, open_bug
 ROOT = Path(__file__).parents[2]
 CASES = Path(os.environ.get("OPEN_CASES", ROOT.parent / "shared/cases/open"))
 OPEN = [
-    "carried/output-taken-for-a-lost-effect-rest",
-    "carried/self-test-skipped-with-carried-data",
     "model/07-lone-survivor-drift-rest",
-    "model/own-export-taken-for-edit-rest",
-    "pool/pool-waits-for-a-keeper",
-    "saved/lost-pass-counts-as-replayed-rest",
-    "seats/two-jobs-taken-for-one",
 ]
 
 

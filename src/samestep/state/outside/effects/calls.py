@@ -18,7 +18,6 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from samestep.state.jax.values import is_array
 from samestep.state.outside.effects.libraries import (
     GIVE_HANDLES,
     UNDOES,
@@ -290,8 +289,6 @@ class Calls:
             return []
         if owner.value is None:
             return [_DATA] if owner is _DATA else []
-        if name == "at" and is_array(owner.value):  # Whatever follows makes a new array.
-            return [Library("jax.Array.at()")]
         held = attributes_of(owner.value)
         layers = held["_modules"] if is_a(held.get("_modules"), dict) else {}
         value = getattr_static(owner.value, name, layers.get(name))

@@ -19,6 +19,7 @@ _OUTPUT = re.compile(
 # A checkpoint has what they change, or each pass begins it afresh.
 _KEPT = re.compile(
     r"(samestep|bisect|collections|heapq|queue|random|numpy\.random|os\.(environ|_Environ))\b"
+    r"|jaxlib\..*\.ArrayImpl\.at\."
     r"|torch\.nn\.(functional|init|utils)\."
     r"|(numpy|sys|torch)\b.*\.(seterr|setrecursionlimit|manual_seed(_all)?|enable_\w+_sdp"
     r"|use_deterministic_algorithms"
