@@ -49,7 +49,7 @@ No test of the bits tells them apart: a fault may be large, and a mistake small.
 | Lacks something in `state`, so that a restarted worker drifts | The odd worker needs a sound *twin* that got its state at the same step. Without that rule the self-test's failure would become a finding, and a replay from step 0 would pass |
 | Is not deterministic | It differs on a second machine in the review, or on half of the machines in a run |
 | Changes a rate or a counter on another rank once, by a clock or a file | Faults hit bytes by their share, and nearly all bytes are in arrays. So this halts after the review too. An independent test found four such programs ending with 0 in the first version |
-| Changes an array in that way | **It is not caught.** This is also how every test plants a passing fault, so no rule can have both. The log and `status` name the machine |
+| Changes an array in that way | It was not caught at first. Now the job halts [unless just one bit has flipped](bugs/single-change-taken-for-a-fault.md) |
 
 A machine is kept out only after two findings under two ranks, and only for that run: whoever resumes may have mended it. Its record stays, so one more finding is then enough.
 

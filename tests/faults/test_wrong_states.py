@@ -181,6 +181,28 @@ def test_a_single_change_on_rank_0_is_not_undone_unasked(shell):
     assert model(job.run()) == job.sound_model()
 
 
+@pytest.mark.parametrize(
+    ("change", "step"), [("['w'] += 1", 7), ("['w'][1] = 0", 14), ("['w'][4] /= 2", 7)]
+)
+def test_a_change_that_the_program_makes_once_on_one_rank_stops_the_job(shell, change, step):
+    job = Job(shell, size=5, loop=f"if (n, rank) == ({step}, 2) and once('changed'): state{change}")
+    told = job.run(code=4).messages[-1]
+    assert "the state's key 'w' differs between rank" in told
+    assert "does not look like a flipped bit" in told
+    assert job.suspects() == []
+    assert model(job.run()) == job.sound_model()
+
+
+@pytest.mark.parametrize(
+    ("array", "step", "sharded"), [("state['w']", 14, False), ("state['w'][4:]", 11, True)]
+)
+def test_a_flip_is_recognized_in_the_last_pass_and_beside_shards(shell, array, step, sharded):
+    loop = f"if n == {step} and is_faulty() and once('flipped'): flip({array}, 3)"
+    job = Job(shell, size=5, sharded=sharded, loop=loop)
+    assert model(job.with_fault()) == job.sound_model()
+    assert job.suspects() == [("agent-2", "state", False)]
+
+
 def test_a_single_change_of_a_plain_value_is_not_undone_unasked(shell):
     job = Job(shell, loop=f"state['rate'] = 0.5 if {WHEN['once']} else state.get('rate', 1.0)")
     assert "a value that is not in an array" in job.with_fault(code=4).messages[-1]

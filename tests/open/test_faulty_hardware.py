@@ -4,6 +4,7 @@ import re
 
 import pytest
 
+from tests.faults.test_wrong_states import Job
 from tests.interface.small_jobs import result, run, write
 from tests.open.expected import expect, open_bug
 
@@ -44,10 +45,25 @@ def test_each_message_after_a_flipped_bit_has_a_fork_that_gives_the_right_model(
         assert result(run(shell, folder=f"fork{number}")) == 140
 
 
-@open_bug("single-change-taken-for-a-fault")
-def test_a_change_that_the_program_makes_once_on_one_rank_stops_the_job(shell):
-    write(shell, loop="if (n, job.rank) == (7, 2) and once('changed'): state['w'] += 1")
+@open_bug("changed-piece-taken-for-a-fault")
+def test_a_change_that_the_program_makes_once_in_one_holders_piece_stops_the_job(shell):
+    update = "if (n, rank) == (7, 2) and once('changed'): piece.state['seen'] += 1000"
+    Job(shell, sharded=True, copies=3, update=update)
     expect(ended(shell).process.returncode == 4)
+
+
+@open_bug("07-lone-survivor-drift-rest")
+def test_a_change_on_two_ranks_stops_the_job_though_the_third_dies_in_that_pass(shell):
+    loop = """
+    if n == 9 and job.rank < 2:
+        state["w"] += 1000
+    if n == 9 and job.rank == 2:
+        die_once()
+    """
+    write(shell, loop=loop)
+    job = ended(shell)
+    assert (shell.folder / "died").exists()
+    expect(job.process.returncode == 4)
 
 
 @pytest.mark.parametrize("audit", [0, 0.01])

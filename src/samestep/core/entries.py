@@ -526,6 +526,7 @@ class Finding(Record, frozen=True, tag=21):
     time: float
     doubt: str = ""  # Why no review can clear the program, if none can.
     is_final: bool = False  # The machine is kept out for the rest of the run.
+    gap: int = 0  # How far its state's digests were from the others', if known. See `state.flips`.
 
 
 class Claim(Record, frozen=True):

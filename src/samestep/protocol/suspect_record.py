@@ -49,6 +49,17 @@ class SuspectRecord:
         return any(not each.what.is_work for each in self.in_review)
 
     @property
+    def unexplained(self) -> Finding | None:
+        """The wrong state in review, unless its machine has been found wrong under two ranks."""
+        faulty = {each.machine.home for each in self.in_review if each.is_final}
+        states = (each for each in self.in_review if each.what is Wrong.STATE)
+        return next((each for each in states if each.machine.home not in faulty), None)
+
+    @property
+    def gap(self) -> int:
+        return self.unexplained.gap if self.unexplained else 0
+
+    @property
     def doubts_holder(self) -> bool:
         return self.tie is not None or any(each.what is Wrong.PIECE for each in self.in_review)
 

@@ -49,6 +49,7 @@ class Tally:
         self.audits: dict[int, Report] = {}
         self.difference = ""  # See `Vote`. The step cannot pass, but the votes are still counted.
         self.differs_plainly = False
+        self.gaps: frozenset[int] = frozenset()
         self._polls: defaultdict[str, Poll] = defaultdict(Poll)
         self._piece_digests: dict[int, int] = {}
         self._ranks: dict[str, int] = {}
@@ -59,6 +60,7 @@ class Tally:
             return
         self.difference = self.difference or vote.difference
         self.differs_plainly |= vote.differs_plainly
+        self.gaps |= vote.gaps
         if vote.findings != self._last_merged:
             self._merge(vote.findings, vote.ranks)
         for field, ballots in vote.ballots.items():
@@ -147,6 +149,7 @@ class Tally:
             ballots={field: Ballots(x.since, x.dissent) for field, x in self._polls.items()},
             difference=self.difference,
             differs_plainly=self.differs_plainly,
+            gaps=self.gaps,
             admitted_at=self.admitted_at,
             audits=self.audits,
         )
@@ -229,8 +232,10 @@ class Tally:
             state, weights = ours.state or theirs.state, ours.weights or theirs.weights
             self._ranks = ranks | self._ranks
             self.differs_plainly |= len({ours.plain, theirs.plain} - {0}) > 1
-            plain = ours.plain or theirs.plain
-            self.findings = replace(ours, state=state, weights=weights, plain=plain)
+            self.gaps |= _gap(ours.total, theirs.total)
+            self.gaps |= _gap(sum(ours.weights.values()), sum(theirs.weights.values()))
+            plain, total = ours.plain or theirs.plain, ours.total or theirs.total
+            self.findings = replace(ours, state=state, weights=weights, plain=plain, total=total)
             return
         if key := _differing(ours.modes, theirs.modes):
             raise MustHalt(
@@ -270,6 +275,8 @@ class Tally:
             layout=ours.layout or theirs.layout,
             saved=tuple(sorted({*ours.saved, *theirs.saved})[:MOST_NAMED]),
             plain=ours.plain or theirs.plain,
+            total=ours.total or theirs.total,
+            is_flip=ours.is_flip or theirs.is_flip,
             keepers=merged(ours.keepers, theirs.keepers),
             lost=dict(sorted([*ours.lost.items(), *theirs.lost.items()])),
             collects=ours.collects or theirs.collects,
@@ -324,6 +331,12 @@ def _merge_pieces(ours: HeldPieces, theirs: HeldPieces, step: int) -> HeldPieces
 
 def _differing(ours: dict[str, int], theirs: dict[str, int]) -> str | None:
     return next((key for key, digest in theirs.items() if ours.get(key, digest) != digest), None)
+
+
+def _gap(ours: int, theirs: int) -> set[int]:
+    """The distance between two sums of digests, if both were taken and they differ."""
+    gap = min((ours - theirs) % 2**64, (theirs - ours) % 2**64)
+    return {gap} if ours and theirs and gap else set()
 
 
 def largest(ours: dict[str, float], theirs: dict[str, float]) -> dict[str, float]:

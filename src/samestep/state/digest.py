@@ -38,6 +38,7 @@ class StateDigests(NamedTuple):
     cost: int  # Of digesting it, in bytes of an array.
     size: int  # A snapshot should need no more bytes.
     plain: int  # A digest of all but the arrays. One with no dimension counts as a plain value.
+    total: int  # The sum of the arrays' digests. See `flips`.
 
 
 def period(cost: int, step_s: float = 0.0) -> int:
@@ -52,7 +53,7 @@ def survey(values: dict[Any, Any]) -> StateDigests:
     arrays: set[str] = set()
     shaped: set[str] = set()
     nans: list[str] = []
-    characters = nbytes = 0
+    characters = nbytes = total = 0
     for key, value in values.items():
         name, flattener = child_name("", key), Flattener()
         outline = json.dumps(flattener.flatten(value, name))
@@ -68,11 +69,12 @@ def survey(values: dict[Any, Any]) -> StateDigests:
         with_nans += [label for label, x in flattener.odd_floats.items() if _has_nan(x)]
         nans += ([name] * flattener.has_plain_nan + with_nans)[:_MAX_NANS_PER_KEY]
         characters += len(outline)
+        total += sum(digest for _, digest in own)
         nbytes += sum(array.nbytes for array in flattener.arrays.values())
     cost = nbytes + characters * _BYTES_A_CHARACTER
     size = nbytes + characters * _HEADER_BYTES_A_CHARACTER + 4096
     plain = sum(digest for name, digest in found.items() if name not in shaped) % 2**64
-    return StateDigests(found, arrays, tuple(nans), cost, size, plain)
+    return StateDigests(found, arrays, tuple(nans), cost, size, plain, total % 2**64)
 
 
 def _has_nan(array: NDArray[Any]) -> bool:

@@ -298,7 +298,7 @@ class Loop:
         self._state.end_pass(self._step)
 
     def _vote_to_end(self, go: Go) -> None:
-        findings = self.self_check.findings(self.self_check.look())
+        findings = self.self_check.findings(self.self_check.look(), gap=go.gap)
         broke = findings.names is not None and go.assignment.step < self._limit
         # This vote commits no step, so it always ends with the agent's next `Go`.
         with suppress(Abandoned):
@@ -402,7 +402,8 @@ class Loop:
         def computed() -> bool:
             return go.assignment.action is Action.RUN and self._has_records(run)
 
-        findings = self_check.findings(now, work.digests if work else None, computed=computed)
+        proof = work.digests if work else None
+        findings = self_check.findings(now, proof, computed=computed, gap=go.gap)
         weights = self._sharded.weights.digests() if self._sharded and self.world_size > 1 else {}
         run.finish(with_files(replace(findings, layout=layout, weights=weights)), busy_s)
         session.step_took(time.perf_counter() - self._resumed_at)

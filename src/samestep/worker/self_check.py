@@ -11,6 +11,7 @@ from samestep.core.errors import UsageError
 from samestep.core.keepers import FORESEEN, Keepers
 from samestep.core.messages.agents import Findings
 from samestep.state.digest import StateDigests, changed_names, period, survey
+from samestep.state.flips import is_one_flip_away
 from samestep.state.outside.carried import Carried
 from samestep.state.outside.preamble import Preamble
 from samestep.state.outside.restoring import share_of
@@ -231,12 +232,13 @@ class SelfCheck:
         work: dict[str, int] | None = None,
         *,
         computed: Callable[[], bool] = bool,
+        gap: int = 0,
     ) -> Findings:
         """What this worker reports with its vote on a step.
 
         `now` has the state's digests as the loop's pass left it, if they were due. `work` has the
         digests for a proof. The body may set train or eval mode, so modes are reported only if it
-        has `computed` on some records.
+        has `computed` on some records. For `gap`, see `Go`.
         """
         names = None if self._names is None else tuple(sorted(self._names))
         if self._carried:
@@ -275,6 +277,8 @@ class SelfCheck:
             found,
             state=now.digests,
             plain=now.plain,
+            total=now.total,
+            is_flip=bool(gap) and is_one_flip_away(self._values, gap),
             delivered=self._delivered_at_save if self._is_taken else self.delivered,
             nans=now.nans,
             unsaved=self._carried.unsaved if self._carried else (),

@@ -34,14 +34,14 @@ DTYPES: dict[str, np.dtype[Any]] = {
 _OP_CODES = {op: code for code, op in enumerate(OPS)}
 DTYPE_CODES = {dtype: code for code, dtype in enumerate(DTYPES.values())}
 _WIDE_INTEGERS = {"b": DTYPES["int64"], "i": DTYPES["int64"], "u": DTYPES["uint64"]}
-_SIGNS_AND_FRACTIONS: dict[np.dtype[Any], tuple[int, int]] = {  # Those bits, of 8 bytes of floats.
+SIGNS_AND_FRACTIONS: dict[np.dtype[Any], tuple[int, int]] = {  # Those bits, of 8 bytes of floats.
     DTYPES["float64"]: (0x8000_0000_0000_0000, 0x000F_FFFF_FFFF_FFFF),
     DTYPES["float32"]: (0x8000_0000_8000_0000, 0x007F_FFFF_007F_FFFF),
     np.dtype(np.complex64): (0x8000_0000_8000_0000, 0x007F_FFFF_007F_FFFF),
     DTYPES["float16"]: (0x8000_8000_8000_8000, 0x03FF_03FF_03FF_03FF),
     DTYPES["bfloat16"]: (0x8000_8000_8000_8000, 0x007F_007F_007F_007F),
 }
-NANS_SCANNED = frozenset(_SIGNS_AND_FRACTIONS)
+NANS_SCANNED = frozenset(SIGNS_AND_FRACTIONS)
 
 
 def partial_dtype(dtype: np.dtype[Any]) -> np.dtype[Any]:
@@ -101,7 +101,7 @@ def checksums(buffer: Buffer, bounds: NDArray[np.uint64]) -> list[int]:
 
 def scan(buffer: Buffer, dtype: np.dtype[Any], offset: int = 0) -> tuple[int, bool]:
     """In one pass, the `checksum` of these values of type `dtype`, and whether any is a NaN."""
-    return _kernels.scan(buffer, offset, *_SIGNS_AND_FRACTIONS.get(dtype, (0, 0)))
+    return _kernels.scan(buffer, offset, *SIGNS_AND_FRACTIONS.get(dtype, (0, 0)))
 
 
 def copy(out: Buffer, source: Buffer) -> None:

@@ -10,6 +10,8 @@ may differ for that reason. A sound *twin*, which got its state at the same step
 from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping
 
+from msgspec.structs import replace
+
 from samestep.core.entries import Claim, Finding, Machine, StateSource, Tie, View, Wrong
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import ExitOrder, Heartbeat
@@ -57,9 +59,10 @@ def _judge(term: Term, view: View, tally: Tally) -> Finding | Tie:
     is_relapse = is_tried and machine.home in term.history.suspects.latest
     doubt = _RANK_0 if 0 in odd else doubt * (not is_relapse)
     doubt = _PLAIN if tally.differs_plainly else doubt
-    return suspects.convict(
+    finding = suspects.convict(
         term, machine, Wrong.STATE, sound_at, difference, odd_ranks=odd, doubt=doubt
     )
+    return replace(finding, gap=min(tally.gaps)) if len(tally.gaps) == 1 else finding
 
 
 def judge_misfit(term: Term, view: View, heartbeat: Heartbeat, since: Mapping[int, int]) -> Tie:

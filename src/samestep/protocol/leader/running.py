@@ -573,6 +573,7 @@ class Running:
             hashes=self._hashes,
             past=history.past,
             step_s=history.step_s,
+            gap=history.suspects.gap if step == history.cursor else 0,
             all_try=history.suspects.doubts_holder,
             written=history.written,
             reading=history.reading,

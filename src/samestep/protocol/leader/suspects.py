@@ -9,6 +9,7 @@
 A suspect never gets back the rank under which it was found. So the review, which runs the passes in
 doubt as if for the first time, also shows whether the program makes the difference on that rank.
 Where it could do so once only, the finding has a `doubt`, and the job halts after the review.
+So it does after a first wrong state, unless the review shows that just one bit had flipped.
 
 If the review gives other results than the ledger holds, the job halts, and so does every resume.
 """
@@ -27,6 +28,7 @@ from samestep.protocol.leader.term import Term
 
 _UNMOVED = "it was found wrong under the same rank before"
 _CROWDED = "half of the machines have now been found wrong"
+_NO_FLIP = "the change came only once and does not look like a flipped bit"
 
 
 class Acquittal(MustHalt):
@@ -177,10 +179,10 @@ def spoilt(history: History, step: int, mismatch: str) -> MustHalt | None:
     )
 
 
-def require_certainty(history: History, since: Mapping[int, int]) -> None:
+def require_certainty(history: History, since: Mapping[int, int], *, is_flip: bool) -> None:
     """Call when the review has come to the cursor. Raises `MustHalt` if it has proved too little.
 
-    `since` has the step at which each rank got its state.
+    `since` has the step at which each rank got its state. For `is_flip`, see `Findings`.
     """
     if not history.suspects.in_review:
         return
@@ -190,6 +192,8 @@ def require_certainty(history: History, since: Mapping[int, int]) -> None:
         doubt = doubt or f"no worker ran all of it as rank {last.rank}"
     if history.suspects.compares_states and max(history.evaluations, default=0) > sound_at:
         doubt = doubt or "no replay repeats the evaluation that the machine had a part in"
+    if history.suspects.unexplained and not is_flip:
+        doubt = doubt or _NO_FLIP
     if doubt:
         raise Acquittal(
             f"{first.difference} Or else {story(last)}, as with faulty hardware. The committed "

@@ -138,7 +138,8 @@ class Assignments:
             may_save = directive.save or (
                 directive.check and (directive.may_save or not directive.replayed)
             )
-            go = Go(self._runs, assignment, check, is_new, save=may_save, step_s=directive.step_s)
+            step_s, gap = directive.step_s, directive.gap
+            go = Go(self._runs, assignment, check, is_new, save=may_save, step_s=step_s, gap=gap)
             if stands_in:
                 first = Slots(self._runs, slots, last=True)
                 go = replace(go, first=first, likely=slots[0] if slots else (0, 0))
