@@ -61,3 +61,24 @@ made the stronger statement true, or one page left out a case that the other nam
 | W30 | Security | The relay, and guesses by a mere caller, are fixed. Altered vectors, taken names and locks, and floods are now known issues, with no test. No encryption and no sandbox are limits |
 | W31 | Never run | Still true, and still said. See [the reading of the device code](devices.md#a-reading-in-place-of-a-run) |
 | W32 | Upgrades | Limits, each with its step in the changelog |
+
+## The second reading
+
+An independent reading of 0.5.0's manual listed 14 more. None was settled by a change of code made for it. Its 20 weakened promises have no verdicts yet.
+
+| Subject | Verdict |
+| --- | --- |
+| Waiting for a majority | Ten minutes, and both pages say so. The stronger promise is not back: a host that missed the end would wait for ever |
+| A late agent or `launch` | An agent exits with its run's code. A `launch` with no agent yet may wait. A fix for hosts with seats [was taken back](bugs/late-seat-host-misses-a-stop.md) |
+| A machine that comes after a failure | The page now names its one exception |
+| States that differ | Exit 4, unless one machine is outvoted. All three pages say both |
+| The checkpoints' disk | The sentence with three states is gone, and one page has the list |
+| Trainer programs "as they are" | They need the mixin, and the changelog says so |
+| A callback's attributes | They survive as other carried data does, with its known issues |
+| "And nothing else" | Rule 1 names the carried data |
+| Three exceptions | Four |
+| Other numbers of workers | The README's opening names `slots` |
+| Each record once | The README names mixtures. `fork --skip` is the user's own request |
+| Ranks under `balance` | What the option is for. Each slot's records and the sums stay fixed |
+| Final commits | With a pool's lost coordinators, steps run again with the same bits. `adopt` is the user's own request |
+| Older releases | The changelog says that any may come straight to this one. An independent test resumed all five, with a kill |

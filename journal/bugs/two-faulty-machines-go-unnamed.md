@@ -7,4 +7,6 @@
 **Cause.** `leader/odd_states.py` makes a finding only if a single machine explains the difference. Two odd ranks are far more often the program's doing. For slots, `Verdict.blames_program` likewise gives up
 once a machine is both outvoted and upheld, or a slot has no majority.
 
-**Test.** `test_three_sound_machines_outvote_two_faulty_ones`, in `tests/open/test_faulty_hardware.py`. It covers states, and not slots.
+**Mended in part.** If a minority of the machines differ in their states, the halt's message names them. They do not become suspects, and wrong slots are still unnamed.
+
+**Tests.** `test_two_machines_that_differ_from_three_are_both_named` passes. `test_three_sound_machines_outvote_two_faulty_ones`, in `tests/open/test_two_faulty_machines.py`, is expected to fail. Neither covers slots.
