@@ -72,7 +72,7 @@ An independent reading of 0.5.0's manual listed 14 more. None was settled by a c
 | A late agent or `launch` | An agent exits with its run's code. A `launch` with no agent yet may wait. A fix for hosts with seats [was taken back](bugs/late-seat-host-misses-a-stop.md) |
 | A machine that comes after a failure | The page now names its one exception |
 | States that differ | Exit 4, unless one machine is outvoted. All three pages say both |
-| The checkpoints' disk | The sentence with three states is gone, and one page has the list |
+| The checkpoints' disk | The bound counts all six that may be kept |
 | Trainer programs "as they are" | They need the mixin, and the changelog says so |
 | A callback's attributes | They survive as other carried data does, with its known issues |
 | "And nothing else" | Rule 1 names the carried data |
