@@ -23,3 +23,5 @@ The runs were cut off after 170 s, by when 230 stories and 26 tests of real proc
 That might save the stories of notices and shrinks, but not those of a kill.
 
 **Test.** `test_a_change_on_two_ranks_stops_the_job_though_the_third_dies_in_that_pass`, in `tests/open/test_faulty_hardware.py`.
+
+**A fix that is left to try.** A draft marked each write to `state` that stands behind a test of the rank, and replayed at a loss only in such programs. Its own test passed. It was not tested more widely, and is not merged. It missed a loss in the last pass, and changes with no such test.

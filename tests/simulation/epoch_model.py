@@ -169,7 +169,7 @@ def starts(size):
     yield State((new, new, old, new, *rest), old.log, frozenset([first, moved]), moved)
 
 
-def search(rules, size, terms):
+def search(rules, size, terms, *, needs_fellows=2):
     """Returns how many states there are. No election from any may lack a commit, and one is won."""
     rosters = [each for count in (2, 3) for each in combinations(range(size), count)]
     level, count = {(each, False): () for each in starts(size)}, 0
@@ -179,7 +179,7 @@ def search(rules, size, terms):
             voters = {
                 at for at, x in enumerate(state.hosts) if (x.mark, x.guard, x.served) == sound
             }
-            for at in (each for each in range(size) if len(voters - {each}) >= 2):
+            for at in (each for each in range(size) if len(voters - {each}) >= needs_fellows):
                 hosts = *state.hosts[:at], Host(), *state.hosts[at + 1 :]
                 level[state._replace(hosts=hosts), True] = (*story, f"{at} is emptied")
         reached, count = {}, count + len(level)

@@ -54,3 +54,9 @@ def test_a_ledger_that_lagged_in_a_later_list_is_no_fellow_of_the_earlier(promis
 
     old = status("b", Position(1, 9), 1, "a,b,c"), status("c", Position(1, 9), promised, "a,c,d")
     assert bool(shortfall([status("a", Position(0, 0), 0, ""), *old])) == is_refused
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(raises=Violation, reason="earlier-list-drops-commits")
+def test_one_emptied_disk_loses_no_commit_while_another_ledger_lags():
+    search(Rules(), 4, 3, needs_fellows=1)
