@@ -16,7 +16,7 @@ of the state has that. A view keeps live workers only if every keeper's worker l
 | A rank is added | A replay, if all the others keep something. It gets what they agree on |
 | The last ranks go, and have only what a lower one has too | No replay |
 | A resize or a resume would lose a rank's own data | Exit 2, with the name |
-| The job would shrink to such a size by itself | It waits for machines, and gives the name as the reason. In the end a pool [rebuilds the data](bugs/pool-waits-for-a-keeper.md) |
+| The job would shrink to such a size by itself | It waits for machines, and gives the name as the reason |
 
 These have no keeper: a variable that each pass sets before it reads it, a number that is a timing, and what only the step function changes, unless the loop or the code after it names that.
 The last keeps a cache cheap, and a list of predictions whole. A copy that a new rank took from the others counts as equal until that rank changes it. Without that, rank 0's list of losses

@@ -1,25 +1,26 @@
-# A pool above its least stood still when it lost a rank that had its own list
+# A pool above its least stands still when it loses a rank that has its own list
+
+**Open.**
 
 **Found by** an independent test of the known limits.
 
-**How it showed.** Each rank of a pool of 2 to 3 appended its own values to a list. One machine was lost, and the other two waited until a third came.
+**How it shows.** Each rank of a pool of 2 to 3 appends its own values to a list. One machine is lost, and the other two wait until a third comes. `status` names the list.
 
-**Cause.** A job never takes a size that would lose a [keeper's](../keepers.md) data, and that wait had no end.
+**Cause.** A job never takes a size that would lose a [keeper's](../keepers.md) data.
 
-**Fix.** The pool waits as long as its steps have taken, and at least six machine time-outs. It then replays from its first step on the machines that it has, as `--recover origin` would.
-Each rank so gets the data of a job that always had that size. The view says that it `rebuilds`, so a later fault restores none of the old checkpoints on fewer ranks.
-Until the replay has ended, they still serve a pool that gets its size back.
+**An attempt that failed.** With 080756ff the pool waited for as long as its steps had taken, and then replayed from step 0 on the ranks that it had. The case held.
+But an independent test lost all 60 predictions that a named evaluation had collected, since a replay gets the stored sums. And a rebuild during the export left a lost rank's file beside the new ones, with 160 rows for 120 records.
+Both exited 0, which is worse than the wait, so the fix was taken back.
 
-**Test.** `test_a_pool_that_stays_too_small_rebuilds_the_rows_even_through_a_second_fault`, in `tests/faults/test_lost_keepers.py`. It fails if the old checkpoints are allowed.
-Single runs also kept every row with notice, `balance`, `state=None`, and a stop, a crash or a returning machine during the replay.
+**Test.** `tests/open/test_waiting_pool.py` is expected to fail.
 
-**Cost.** The wait and the replay each take about as long as the job has run. Views have one more field.
+These other ways were weighed:
 
-**What still waits.** A job whose program was edited after its first step, since it may not give the first steps' bits. A fork that began with such data, which only its parent's steps could rebuild. A pool that has lost its first checkpoint.
-
-| Other way | Why not |
+| Way | Why not |
 | --- | --- |
-| Go on, and keep the data for the rank's return | If no machine comes, the wait only moves to the job's end, or the data is lost there |
-| Halt after a time | A machine that came later would need `samestep resume` |
-| Refuse the program in its first steps | It stops programs that can end rightly, and misses a list that begins later |
-| Run the lost rank as a further worker of another machine | A machine's number of workers is fixed for its agent's life, and it may lack the memory or the GPU |
+| Go on, and keep the data for the rank's return | If no machine comes, the wait only moves to the job's end, or the data is lost there. Checkpoints would also have to carry the data of ranks that the job lacks |
+| Halt after a time | A machine that comes an hour later now lets the pool end rightly. After a halt it would need `samestep resume` |
+| Refuse the program in its first steps | It stops programs that end rightly today, and misses a list that begins later |
+| Run the lost rank as a further worker of another machine | This gives the right result. But a machine's number of workers is fixed for its agent's life, and it may lack the memory or the GPU |
+
+`--recover lossy` lets such a pool go on without that rank's data.

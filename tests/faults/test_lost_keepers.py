@@ -1,6 +1,5 @@
 """A job never shrinks by itself to a size that would lose a rank's data."""
 
-import os
 import signal
 
 import pytest
@@ -112,42 +111,3 @@ def test_a_pool_waits_on_beside_a_machine_that_is_too_small(make):
     pool.waits_for(LOSS)
     pool.add(workers=2)
     goes_on(pool, 2)
-
-
-ROWS = """
-import pathlib, samestep, time
-here, state, rows = pathlib.Path(__file__).parent, {"n": 0}, []
-
-def count(part):
-    rows.extend(part.ids.tolist())
-    return {"n": len(part.ids)}
-
-data = samestep.Manifest.from_counts([120])
-with samestep.join(data, seed=1, global_batch=6, slots=6, state=state) as job:
-    for step, total in job.map_reduce(count):
-        state["n"] += int(total["n"])
-        if step.number == 9:
-            job.checkpoint("half")
-        while (here / f"hold-{job.world_size}-{step.number}").exists():
-            print(f"held {job.world_size} at {step.number}", flush=True)
-            time.sleep(0.2)
-    (here / f"rows-{job.rank}").write_text(" ".join(map(str, rows)))
-"""
-
-
-def test_a_pool_that_stays_too_small_rebuilds_the_rows_even_through_a_second_fault(make):
-    pool = make(Pool, pool="1-2", coordinators=1)
-    pool.script = pool.folder / "train.py"
-    pool.script.write_text(ROWS)
-    wide, narrow = pool.folder / "hold-3-15", pool.folder / "hold-2-4"
-    wide.touch(), narrow.touch()
-    large = pool.start().add(workers=3)
-    pool.logs("held 3 at 15")
-    pool.kill_hosts(large)
-    pool.add(workers=2)
-    pool.logs("held 2 at 4")
-    os.kill(pool.pid_of(1), signal.SIGKILL)  # The checkpoint of step 10 must not be used now.
-    narrow.unlink()
-    pool.ends(Exit.FINISHED)
-    rows = " ".join(each.read_text() for each in pool.folder.glob("rows-*"))
-    assert set(map(int, rows.split())) == set(range(120))

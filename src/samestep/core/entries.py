@@ -225,7 +225,6 @@ class View(Record, frozen=True, tag=2):
     shards: Shards | None = None  # At step 0 there are no pieces yet.
     launch: Launch | None = None  # That of the machines, if `samestep launch` runs them.
     tested_rank: int | None = None  # The self-test restores only this one from the checkpoint.
-    rebuilds: bool = False  # It has shrunk past a keeper, and so replays every step.
 
     @property
     def piece_sources(self) -> tuple[Machine, ...]:

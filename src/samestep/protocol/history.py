@@ -55,7 +55,6 @@ from samestep.protocol.state_checks import StateChecks
 from samestep.protocol.suspect_record import SuspectRecord
 
 _TIMED_STEPS = 4
-_NO_STEP = 1 << 63
 
 
 def first_job_id(machines: tuple[Machine, ...], time: float) -> int:
@@ -116,8 +115,6 @@ class History:
         # The steps of those whose carried data is not the job's, each with the first step that
         # cannot be reached from it. Their states are sound.
         self.outdated: dict[int, int] = {}
-        # While a view `rebuilds`, the earlier ones, each with the ranks that its data takes.
-        self.too_wide: dict[int, int] = {}
         self.named: dict[str, int] = {}  # The step of each checkpoint that the program has named.
         # The ledger's index of each evaluation, by step and key.
         self.evaluations: dict[int, dict[int, int]] = {}
@@ -337,11 +334,6 @@ class History:
             case View():
                 if self.view:
                     self.checks.note_size(self.view, entry)
-                if self.view and entry.rebuilds:
-                    steps = (step for step in self.checkpoints if step > self.origin)
-                    size = sum(each.workers for each in self.view.job_machines)
-                    self.too_wide = dict.fromkeys(steps, size) | self.too_wide
-                    self.checks.note_rebuild(entry.world_size)
                 self.view, self.step_in_view, self.halt = entry, entry.start, None
                 self.job = self.job or first_job_id(entry.machines, entry.time)
                 self.recent_views.append(entry)
@@ -387,7 +379,6 @@ class History:
                 self.retention.add(index, entry)
                 self._ahead.discard(entry.step)
                 self.outdated.pop(entry.step, None)
-                self.too_wide.pop(entry.step, None)
                 if entry.is_late:
                     self.outdated[entry.step] = entry.step
                 if self.failed_pass is not None and self.failed_pass < entry.step:
@@ -450,7 +441,7 @@ class History:
                 self.may_lack_commits = True
             case Fork():
                 self.forks.append(entry)
-                self.marked, self.outdated, self.too_wide = {}, {}, {}
+                self.marked, self.outdated = {}, {}
                 self.matching.note_match(entry.step)
                 self.shared_folders, self.proven_folder = [], ""
                 self._clean_halt = self.finished_at = self.failed_pass = None
@@ -478,7 +469,7 @@ class History:
     def _stand_ins(self) -> list[int]:
         """The checkpoints that are restored in place of those that are outdated."""
         kept = self.retention.kept.keys()
-        whole = kept - self.outdated.keys() - self.too_wide.keys()
+        whole = kept - self.outdated.keys()
         return [max((x for x in whole if x < step), default=0) for step in kept - whole]
 
     def _plan_slots(self, start: Start) -> None:
@@ -564,6 +555,3 @@ class History:
             self.matching.note_state(step, state)
             is_judged = self.start is not None and self.start.harmless is not None
             self.checks.note(step, state, self.last_run, is_judged=is_judged)
-            if self.too_wide:  # The keepers are no longer those of these checkpoints.
-                self.outdated = dict.fromkeys(self.too_wide, _NO_STEP) | self.outdated
-                self.too_wide = {}

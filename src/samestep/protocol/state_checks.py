@@ -59,12 +59,6 @@ class StateChecks:
             self.keepers[name] = Keepers(each.first, max(each.first, last), each.needed)
         self.foreseen = {x: range(y.start, min(y.stop, new)) for x, y in self.foreseen.items()}
 
-    def note_rebuild(self, size: int) -> None:
-        """Any rank that is left may come to have the data of those that have gone."""
-        for name, each in self.keepers.items():
-            if each.last_needed >= size:
-                self.keepers[name] = Keepers(0, size - 1, each.last_needed)
-
     def note_fork(self, carried: tuple[str, ...]) -> None:
         lacking = self.unsaved if self.clear_from is None else []
         self.left_behind, self.unsaved, self.nans = sorted({*lacking, *carried}), [], []

@@ -11,11 +11,15 @@ _FLAGS = "single_word", "lstrip", "rstrip", "normalized", "special"
 class Vocabulary:
     def __init__(self, tokenizer: Any) -> None:
         self._tokenizer = tokenizer
-        self._outline = self._outlined()
-        self._first = self._text = self._described()
+        self._is_fixed = callable(type(tokenizer).added_tokens_decoder)  # Mistral's takes none.
+        if not self._is_fixed:
+            self._outline = self._outlined()
+            self._first = self._text = self._described()
 
     def changed(self) -> str | None:
         """All its added and special tokens, or None if those are still the first ones."""
+        if self._is_fixed:
+            return None
         if (outline := self._outlined()) != self._outline:
             self._outline, self._text = outline, self._described()
         return None if self._text == self._first else self._text

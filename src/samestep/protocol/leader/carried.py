@@ -7,8 +7,7 @@ halts until the user chooses.
 
 Each rank that carries saved data is a *keeper* of it. The job also goes back when a keeper's worker
 is lost or its rank goes to another, and when a new rank needs what all others carry. It never takes
-a size that would lose a keeper's data. A pool that has waited long enough for a machine rebuilds
-that data on the ranks that are left, by a replay from its first step. See journal/keepers.md.
+a size that would lose a keeper's data. See journal/keepers.md.
 
 A rank that may have become a keeper unseen counts as one, but holds up no change of size.
 See journal/foresight.md.
@@ -27,7 +26,6 @@ from samestep.protocol.history import History
 from samestep.protocol.layout import seats_of
 
 REBUILD_S = 60.0  # How much is replayed unasked. The data may well be harmless.
-_RETURN_TIMEOUTS = 6  # Even a young pool gives a machine time to come back.
 
 
 def is_cheap_to_rebuild(history: History) -> bool:
@@ -136,18 +134,6 @@ def shortfall(history: History, policy: Policy, machines: Sequence[Machine], wan
     is_asked = len(machines) >= wanted and (wanted < len(old) or is_resume)
     loss = "" if is_asked else _lost_by_shrinking(history, policy, machines)
     return loss and f"{loss} (--recover lossy accepts that)"
-
-
-def may_rebuild(history: History, policy: Policy) -> bool:
-    """Whether it may replay every step unasked. An edited program may not give their bits."""
-    is_edited = history.is_of_other_program(history.origin)
-    has_own_data = any(each.last_needed for each in history.checks.keepers.values())
-    return policy.pool and has_own_data and _refuses(policy) and not is_edited
-
-
-def wait_to_rebuild_s(history: History, policy: Policy) -> float:
-    """As long as the steps took, so a machine that comes just too late only doubles the delay."""
-    return max(history.run_s, _RETURN_TIMEOUTS * policy.machine_timeout_s)
 
 
 def check_size(history: History, policy: Policy, machines: Sequence[Machine]) -> None:

@@ -151,8 +151,6 @@ class CheckpointSchedule:
         return self._written
 
     def learned(self, entry: Entry) -> None:
-        if isinstance(entry, View) and entry.rebuilds:  # One that goes on has the old ranks' data.
-            self.step, self._written = None, None
         if isinstance(entry, Checkpoint | Halt):
             self._failing_since, self.trouble = 0.0, ""
         if isinstance(entry, Checkpoint):

@@ -145,16 +145,12 @@ def newest_checkpoint(
     last: int,
     *,
     lossy: bool = False,
-    machines: Sequence[Machine] = (),
 ) -> tuple[Checkpoint, list[Machine]] | None:
     """The newest checkpoint from `first` to `last` that a live machine has, and who has it.
 
-    Its `digest` is that of their file. Unless `lossy`, none is taken that is outdated, or too wide
-    for the `machines`. By default those are the view's.
+    Its `digest` is that of their file. Unless `lossy`, none is taken that is outdated.
     """
-    size = sum(x.workers for x in machines or (history.view.machines if history.view else ()))
-    unfit = *history.outdated, *(at for at, ranks in history.too_wide.items() if ranks > size)
-    steps = set(history.checkpoints).difference(() if lossy else unfit)
+    steps = set(history.checkpoints).difference(() if lossy else history.outdated)
     for step in sorted((each for each in steps if first <= each <= last), reverse=True):
         known = history.checkpoints[step]
         keepers = [
@@ -162,8 +158,8 @@ def newest_checkpoint(
         ]
         if keepers := [pair for pair in keepers if not pair[1].slow_disk] or keepers:
             file = keepers[0][0]
-            holders = [each.machine for held, each in keepers if held == file]
-            return replace(known, digest=file[1]), holders
+            machines = [each.machine for held, each in keepers if held == file]
+            return replace(known, digest=file[1]), machines
     return None
 
 
@@ -221,7 +217,6 @@ def plan_recovery(
         max(live + 1, last if stateless else history.origin),
         last,
         lossy=policy.recover is Recover.LOSSY,
-        machines=machines,
     ):
         checkpoint, keepers = found
         return plan(checkpoint.step, StateSource.CHECKPOINT, checkpoint.digest, keepers)

@@ -16,7 +16,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from samestep.core.entries import Machine, Recover, StateSource, View
+from samestep.core.entries import Machine, StateSource, View
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Action, Heartbeat, ResultList, Trust, Vote
 from samestep.core.reduce.spec import spell
@@ -85,7 +85,6 @@ class RollCall:
         self._agent_by_home = {each.home: agent for agent, each in members.items()}
         self._began_at = self._answered_at = term.port.now()
         self._complete_at: float | None = None
-        self._enough_at: float | None = None  # Since when only a keeper's rank has been missing.
         self._links_counted = False
         self._leavers = Leavers(self._began_at)
         term.checkpoint_schedule.cancel()
@@ -142,9 +141,6 @@ class RollCall:
             return view
         roster.unstarted |= unstarted.to_leave_out(self._term, self._answers)
         machines = roster.choose_machines(old, wanted, resize=resize)
-        if isinstance(machines, str) and (view := self._view_to_rebuild(resize=resize)):
-            self.is_short = False
-            return view
         self.is_short = isinstance(machines, str)
         if isinstance(machines, str):
             self._require_room(wanted)
@@ -275,33 +271,6 @@ class RollCall:
             return view
         self._wait_for(what)
         return None
-
-    def _view_to_rebuild(self, *, resize: bool) -> View | None:
-        """The view that `--recover origin` would allow now, if the pool is to wait no longer."""
-        term, history, roster, policy = self._term, self._history, self._roster, self._roster.policy
-        now, since, self._enough_at = self._port.now(), self._enough_at, None
-        if term.stop_requested or not carried.may_rebuild(history, policy):
-            return None
-        roster.policy = origin = replace(policy, recover=Recover.ORIGIN)
-        machines = roster.choose_machines(self._job_machines, term.wanted_machines, resize=resize)
-        roster.policy = policy
-        if isinstance(machines, str) or suspects.for_review(term, machines) != machines:
-            return None
-        self._enough_at = now if since is None else since
-        is_due = now - self._enough_at > carried.wait_to_rebuild_s(history, policy)
-        if not (is_due and self._all_answered(set(self._members))):
-            return None
-        # Without the first checkpoint it waits on, unless there is no state to restore.
-        patient = bool(history.origin or not (history.start and history.start.settings.stateless))
-        near = roster.within_reach(machines)
-        plan = plan_recovery(history, machines, near, origin, patient=patient)
-        if plan is None or plan.start != history.origin:
-            return None
-        self._port.warn(
-            "no machine has come, so the others replay every step, to rebuild the data that the "
-            "lost ranks had outside `state`"
-        )
-        return replace(self._view(machines, plan), rebuilds=True)
 
     def _stop_without_unstarted(self) -> View | None:
         term, answers = self._term, self._answers
