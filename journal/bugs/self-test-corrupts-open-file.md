@@ -6,8 +6,10 @@
 
 **Cause.** The self-test killed its worker, so the program closed no file.
 
-**Fix.** That worker is told to exit, as at a stop, and has the same time for it. Its successor begins only once it is gone.
+**Fix.** That worker closes its open files, and zip, tar and HDF5 archives, and exits. Its successor begins only once it is gone. Only gzip was tried.
+
+**An attempt that failed.** It first ended as at a stop, [and ran the program's clean-up](self-test-runs-cleanup-mid-job.md).
 
 **Test.** `test_the_restarted_rank_closes_its_files_before_its_successor_starts`, in `tests/interface/test_self_test_with_data.py`.
 
-**Cost.** A resume waits for one program's exit. That rank's `finally` blocks and exit handlers run once more.
+**Cost.** A resume waits for that. Other native writers, such as Parquet's, are still not closed.

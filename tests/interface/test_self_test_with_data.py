@@ -51,7 +51,8 @@ def test_the_restarted_rank_closes_its_files_before_its_successor_starts(shell, 
     before = """
         import atexit, gzip
         seen, log = [], gzip.open(f"rows{os.environb[b'RANK'].decode()}.gz", "at")
-        atexit.register(lambda: (time.sleep(1), log.close()))
+        atexit.register(log.close)
+        gzip.GzipFile.close = lambda file, close=gzip.GzipFile.close: time.sleep(0.5) or close(file)
     """
     loop = "print(n, file=log, flush=True)" + "; seen.append(n)" * carries
     write(shell, before=before, loop=loop, after="print(seen)")
@@ -59,3 +60,14 @@ def test_the_restarted_rank_closes_its_files_before_its_successor_starts(shell, 
     assert "self-test" in run(shell).err
     with gzip.open(shell.folder / "rows1.gz", "rt") as rows:
         assert set(map(int, rows)) == set(range(12))
+
+
+def test_it_does_not_clean_up_what_the_other_ranks_still_use(shell):
+    before = """
+        import atexit, pathlib
+        atexit.register(lambda: pathlib.Path("cleaned").touch())
+    """
+    write(shell, before=before, loop="assert n > 9 or not os.path.exists('cleaned')")
+    run(shell, "--until", 5, code=75)
+    (shell.folder / "cleaned").unlink()
+    assert "self-test" in run(shell).err

@@ -105,7 +105,8 @@ class WorkerProcesses:
 
     def retire(self, local_rank: int) -> None:
         worker = self._retiring[local_rank] = self._workers.pop(local_rank)
-        self._tell_to_exit(local_rank, worker, ExitOrder(Exit.STOPPED, "it is started anew"))
+        order = ExitOrder(Exit.STOPPED, "it is started anew", is_quiet=True)
+        self._tell_to_exit(local_rank, worker, order)
 
         def forget(_: object) -> None:
             worker.link.close()

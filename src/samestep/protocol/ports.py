@@ -118,7 +118,7 @@ class Workers(Protocol):
         """Kills the process. The member hears nothing more of it, not even that it has exited."""
 
     def retire(self, local_rank: int) -> None:
-        """Like `kill`, but the program ends as at a stop, before the next one here begins."""
+        """Like `kill`, but it closes its files, and before the next one here begins."""
 
     def is_paused(self, local_rank: int) -> bool:
         """Whether a signal has stopped the process."""

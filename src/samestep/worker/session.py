@@ -52,6 +52,7 @@ from samestep.transport import memory
 from samestep.transport.array_lender import ArrayLender, Envelope
 from samestep.transport.channel import Channel
 from samestep.transport.memory import Bytes
+from samestep.worker.leaving.quietly import exit_quietly
 from samestep.worker.seen import seen
 from samestep.worker.snapshot_memory import SnapshotMemory
 from samestep.worker.start.own_job import start_own_job
@@ -297,6 +298,8 @@ class Session:
             _obey_exit_order(self._exit_order)
         envelope = self._channel.receive()
         if isinstance(envelope.message, ExitOrder):
+            if envelope.message.is_quiet:
+                exit_quietly(envelope.message.code)
             self._exit_order = envelope.message
             self.note_ending(on=True)
             _obey_exit_order(envelope.message)

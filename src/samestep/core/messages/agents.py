@@ -147,6 +147,7 @@ class Evict(Record, frozen=True, tag=True):
 class ExitOrder(Record, frozen=True, tag=True):
     code: Exit
     reason: str
+    is_quiet: bool = False  # For a worker whose job goes on. See `worker.leaving.quietly`.
 
 
 class Drain(Record, frozen=True, tag=True):
