@@ -5,6 +5,7 @@ import signal
 from contextlib import suppress
 from pathlib import Path
 
+import psutil
 import pytest
 
 from samestep.client import Target
@@ -162,5 +163,7 @@ def test_sigterm_to_a_launch_that_is_still_starting_is_a_stop(shell):
             return open(os.open(fifo, os.O_WRONLY | os.O_NONBLOCK), "wb")
 
     with shell.until(is_read):
+        # Python would see a signal that comes just before the read only once that has returned.
+        shell.until(lambda: psutil.Process(job.process.pid).status() == psutil.STATUS_SLEEPING)
         job.signal(signal.SIGTERM)
         job.ends_with(75)

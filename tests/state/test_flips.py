@@ -42,3 +42,12 @@ def test_every_bit_counts_but_those_that_negate_or_halve():
 @pytest.mark.parametrize("array", [np.zeros(9, bool), np.zeros(9, int), np.ones(1), np.ones(())])
 def test_a_bit_of_a_flag_a_count_or_a_single_number_is_no_evidence(array):
     assert not is_flip(array, flipped(array, 0))
+
+
+@pytest.mark.parametrize("names", [2, 3, 4])
+def test_a_flip_is_seen_in_an_array_that_has_several_names(names):
+    tied = np.linspace(1, 2, 9)
+    values = dict.fromkeys("abcd"[:names], tied)
+    before = survey(values).total
+    tied.view(np.uint64)[3] ^= np.uint64(1 << 20)
+    assert is_one_flip_away(values, (survey(values).total - before) % 2**64)

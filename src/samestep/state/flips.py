@@ -5,6 +5,7 @@ each word there is just one other that would move the digest by a given gap. If 
 other cause, the chance that this word differs in one bit is below 2**-57.
 """
 
+from collections import defaultdict
 from collections.abc import Iterator
 from typing import Any
 
@@ -24,12 +25,18 @@ _CHUNK_BYTES = 1 << 17
 
 def is_one_flip_away(values: dict[Any, Any], gap: int) -> bool:
     """Whether a fault in one bit explains why `StateDigests.total` is higher or lower by `gap`."""
-    are_faults = set()  # Arrays that have the same word in one place explain it alike.
+    by_memory = defaultdict(list)  # A tied weight is in the total once for each of its names.
     for key, value in values.items():
         flattener = Flattener()
         flattener.flatten(value, child_name("", key))
         for array in flattener.arrays.values():
-            are_faults |= {not _may_be_meant(array, bit) for bit in _bits(array, gap)}
+            by_memory[array.ctypes.data, array.shape, array.strides].append(array)
+    are_faults = set()  # Arrays that have the same word in one place explain it alike.
+    for array, *others in by_memory.values():
+        names = 1 + len(others)
+        for share, rest in (divmod(gap + (wraps << 64), names) for wraps in range(names)):
+            if not rest:
+                are_faults |= {not _may_be_meant(array, bit) for bit in _bits(array, share)}
     return are_faults == {True}
 
 
