@@ -11,3 +11,4 @@
 **Test.** `tests/worker/test_first_rank.py`, and the reproduction.
 
 **What is left.** Such a job still exits 2 if it may have kept its rank, and names `--recover origin`. Without the new start it could finish with no export, so that stays.
+`tests/open/test_shrinks.py` has an expected failure for it, which passes if the rank is not read.

@@ -11,3 +11,4 @@
 **Cost, and what is left.** A score that makes objects, calls C or uses another module is still refused, and most large libraries do. Put its call in a function with `samestep_scratch = True`.
 
 **Test.** `tests/state/test_library_code.py`.
+`tests/open/test_misjudged_data.py` has an expected failure for a score that makes an object.

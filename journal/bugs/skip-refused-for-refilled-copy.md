@@ -11,3 +11,4 @@
 **Test.** `test_it_may_fill_a_copy_anew`, and the reproduction.
 
 **What is left.** Another way to refill it, or a first value that goes only to a logger, is still refused. The program can go through its loop.
+`tests/open/test_skipping_reruns.py` has an expected failure for a refill by `put`.

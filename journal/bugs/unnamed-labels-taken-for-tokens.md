@@ -14,3 +14,4 @@ A `.npy` that is named for labels or targets always needs a choice again. `--as-
 **Cost.** Sound corpora with such signs need `--as-is`, or their files named. To count documents, a series is read once more. Equal counts [need a second sign](sound-corpora-taken-for-columns.md).
 
 **What no check can see.** A file of plain tokens, with unrelated lengths of documents and no telling name or size, has the very bytes of a second corpus.
+`tests/open/test_corpora.py` has an expected failure for it, which passes if the lengths are in proportion.

@@ -1,0 +1,60 @@
+"""A job that loses a machine ends with no export, or is refused."""
+
+import sys
+
+import pytest
+
+from samestep.client import Target
+from tests.interface.small_jobs import write
+from tests.launcher.test_lost_work import SHRINKING, UNTIL_GO, first_agent
+from tests.open.expected import expect, open_bug
+
+pytestmark = [pytest.mark.slow, pytest.mark.usefixtures("leave_nothing")]
+PASS = f"once('begun'); n == 1 and job.checkpoint('early'); {UNTIL_GO}"
+
+
+def history_of(shell):
+    return Target.of_run(shell.folder / "run").folder.history()
+
+
+def without_its_first_machine(shell, **options):
+    job = shell.start(*SHRINKING, "--machines", 3, "train.py", **options)
+    shell.until((shell.folder / "begun").exists)
+    if any(len(each.machines) < 3 for each in history_of(shell).recent_views):
+        pytest.skip("a machine came late, so its worker did not begin with its rank")
+    status = shell.status_when(lambda now: now.named and now.committed_steps > 4)
+    options = "--machine", first_agent(status).address, "--within", 600, "--timeout", 100
+    shell.start("drain", "--dir", "run", *options).process.wait()  # The job may end first.
+    (shell.folder / "go").touch()
+    shell.until(lambda: job.process.poll() is not None)
+    return job
+
+
+@open_bug("rank-read-by-library-goes-stale")
+def test_a_rank_that_a_library_has_read_follows_a_shrink(shell):
+    (folder := shell.folder / "site-packages").mkdir()
+    (folder / "ranks.py").write_text("import os\ndef is_main(): return os.environ['RANK'] == '0'")
+    before = f"sys.path.append({str(folder)!r}); import ranks\nIS_MAIN = ranks.is_main()"
+    write(shell, before=before, loop=PASS, after="IS_MAIN and once('exported')", steps=400)
+    assert "RESULT 400" in without_its_first_machine(shell).ends_with(0).out
+    expect((shell.folder / "exported").exists())
+
+
+# Any job then counts as too long to replay unasked. The roles are forked from this process.
+AS_IF_LONG = """
+import runpy
+from samestep.protocol.leader import carried
+carried.REBUILD_S = 0
+runpy.run_module("samestep", run_name="__main__")
+"""
+
+
+@open_bug("drain-of-rank-0-restarts-a-keeper")
+def test_a_long_job_with_unsaved_data_and_a_kept_rank_survives_a_drain(shell):
+    before = "IS_MAIN = os.environ['RANK'] == '0'\nrest = None"
+    loop = f"rest = rest or (x for x in range(999)); next(rest); {PASS}"
+    write(shell, before=before, loop=loop, steps=400)
+    job = without_its_first_machine(shell, program=(sys.executable, "-c", AS_IF_LONG))
+    if code := job.process.returncode:
+        assert code == 2 and "no worker is left that has `rest`" in job.err
+    expect(code == 0)
