@@ -1,4 +1,4 @@
-# A skipped loop was refused for a copy that the program fills anew
+# A skipped loop was refused for a copy that the program fills anew (open)
 
 **Found by** an independent test of [the refusal of programs that need both states](skipped-loop-has-one-state.md), which caused it.
 
@@ -6,9 +6,8 @@
 
 **Cause.** Only an assignment to the variable counted as replacing its value.
 
-**Fix.** So does a first use by `load_state_dict`, `copy_`, `copyto` or `[:] =`.
+**An attempt that failed.** A first use by `load_state_dict`, `copy_`, `copyto` or `[:] =` also counted. That [lost exports](refill-rule-overwrites-export.md), and was taken back.
 
-**Test.** `test_it_may_fill_a_copy_anew`, and the reproduction.
+**Test.** `test_it_may_fill_a_copy_anew` is expected to fail.
 
-**What is left.** Another way to refill it, or a first value that goes only to a logger, is still refused. The program can go through its loop.
-`tests/open/test_skipping_reruns.py` has an expected failure for a refill by `put`.
+**What is left.** A first value that goes only to a logger is refused too. The program can go through its loop.

@@ -6,8 +6,6 @@ as the job's did.
 """
 
 import dis
-import linecache
-import re
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator
 from contextlib import suppress
@@ -31,8 +29,6 @@ from samestep.state.outside.relative import prints_in
 from samestep.state.outside.roots import find_roots
 from samestep.state.outside.samples import Sampler
 from samestep.state.outside.saved import Saved
-
-_REFILL = r"{0}(\.(load_state_dict|copy_)\(|\[(:|\.\.\.)\] *=[^=])|copyto\({0},"
 
 
 class Preamble:
@@ -125,16 +121,11 @@ def _is_read_later(frame: FrameType, name: str) -> bool:
 def _is_used(frame: FrameType, name: str) -> bool:
     """Whether its value is more than printed, before the variable gets another."""
     code, offset = frame.f_code, frame.f_lasti
+    if any(name in x.co_names + x.co_freevars for x in code.co_consts if type(x) is CodeType):
+        return True
     ahead = (x for x in dis.get_instructions(code) if x.offset >= offset and x.argval == name)
-    if (first := next(ahead, None)) and first.positions:
-        line = linecache.getline(code.co_filename, first.positions.lineno or 0)
-        is_refilled = (
-            re.search(_REFILL.format(name), line) and len(re.findall(rf"\b{name}\b", line)) == 1
-        )
-        if is_refilled or first.opname in ("STORE_NAME", "STORE_FAST"):
-            return False
-    inner = (x.co_names + x.co_freevars for x in code.co_consts if type(x) is CodeType)
-    return name in names_read(code, offset, prints_in(code)).union(*inner)
+    is_replaced = next((x.opname for x in ahead), "") in ("STORE_NAME", "STORE_FAST")
+    return not is_replaced and name in names_read(code, offset, prints_in(code))
 
 
 @cache
