@@ -9,6 +9,7 @@ from samestep.launcher.settings import named_variables
     ("name", "line", "counts"),
     [
         ("LORA_RANK", "os.environ['{}']", True),
+        ("TEMP", "os.environ['{}']", True),
         ("FROM_SCRATCH", "flag('{}')", True),
         ("SLURM_ARRAY_TASK_ID", "os.getenv('{}')", True),
         ("lr", "os.environ.get(\n  '{}')", True),

@@ -16,10 +16,11 @@ _LOOKED_UP = re.compile(rb"""(?:environ(?:\[|\.\w+\()|getenv\()\s*["'](\w+)["']"
 _OF_THE_HOST = re.compile(
     rb"_|HOME|(OLD)?PWD|USER|LOGNAME|SHELL|SHLVL|(COLOR)?TERM|COLUMNS|LINES|DISPLAY|LANG|TMUX\w*"
     rb"|(LC|SSH|XDG|CONDA|SAMESTEP)_\w+|(PYTHON|LD_LIBRARY_)?PATH|VIRTUAL_ENV"
-    rb"|HOST(NAME)?|TE?MP(DIR)?|(LOCAL_)?SCRATCH|[A-Z]+_VISIBLE_DEVICES"
+    rb"|HOST(NAME)?|[A-Z]+_VISIBLE_DEVICES"
     rb"|((LOCAL|NODE|GROUP|GLOBAL|MACHINE)_)?RANK|(PMIX?|OMPI)_\w+|SLURMD?_(?!ARRAY_TASK_ID)\w+"
     rb"|JOB_COMPLETION_INDEX|(POD|NODE)_(NAME|IP)"
 )
+_SCRATCH_FOLDER = re.compile(rb"(TE?MP(DIR)?|(LOCAL_)?SCRATCH)=/")
 
 
 def named_variables(script: str, secret: bytes) -> tuple[tuple[str, int], ...]:
@@ -37,4 +38,5 @@ def named_variables(script: str, secret: bytes) -> tuple[tuple[str, int], ...]:
         (name.decode(), xxh3_64_intdigest(hmac.digest(secret, os.environb[name], "sha256")))
         for name in sorted(words & os.environb.keys())
         if not _OF_THE_HOST.fullmatch(name)
+        if not _SCRATCH_FOLDER.match(name + b"=" + os.environb[name])
     )
