@@ -5,9 +5,7 @@
 **How it shows.** Every machine is lost. One of those that return describes itself like the job's, and computes other bits. The replay differs from the ledger, and the job exits 4. No commit changes.
 By that list, other bits in a newcomer's update, or in a job whose slots do not move, end the same way.
 
-With three machines and slots that move, [such a step is now computed again](suspect-halts-a-later-replay.md), and the odd one is outvoted.
-
-**Why the rest is open.** The ledger has digests of whole steps, so it cannot say which machine differed, and the program may be at fault.
+**Why it is open.** The ledger has digests of whole steps, so it cannot say which machine differed, and the program may be at fault.
 
 | Option | Why it was not built |
 | --- | --- |
