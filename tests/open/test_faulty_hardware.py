@@ -5,7 +5,7 @@ import re
 import pytest
 
 from tests.faults.test_wrong_states import Job
-from tests.interface.small_jobs import result, run, write
+from tests.interface.small_jobs import result, run, status, write
 from tests.open.expected import expect, open_bug
 
 pytestmark = pytest.mark.slow
