@@ -12,3 +12,5 @@ Tars with the same two or more extensions hold whole samples. The refusals name 
 **Test.** `test_equal_counts_show_columns_only_with_another_sign` and `test_samples_with_the_same_several_members_are_whole` in `tests/data`.
 
 **Cost.** Halves that both have, say, a `.png` and a `.json` pass, as in 0.5.0.
+
+**Later,** CI's `test_the_gpt` showed that two equal files among the example's 735 had it refused. Overlooking one sign for every 16 series was not enough. Over 32 series are now judged by their names alone.

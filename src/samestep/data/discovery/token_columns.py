@@ -20,6 +20,7 @@ from samestep.data.formats.token_types import FEWEST_TOKENS, spread_sample
 from samestep.data.survey import Input, naming
 
 _FEWEST_RECORDS = 16  # Fewer are too often as many by chance.
+_MOST_SERIES = 32  # More are documents with names of their own, of which some are alike.
 _HEAD_TOKENS, _READ_TOKENS = 1 << 16, 1 << 22
 _IGNORED = -100  # The label that PyTorch's losses leave out.
 
@@ -29,6 +30,8 @@ def check(selection: Selection, inputs: Sequence[Input], jobs: int) -> None:
     for choice in selection.choices:
         paths = [path for path in choice if files[path].count]
         series = splits.grouped(paths, lambda path: splits.words_of(selection.relative(path)))
+        if len(series) > _MOST_SERIES:
+            continue
         columns = [_Series({path: files[path] for path in each}, jobs) for each in series]
         for one, other in splits.neighbours(columns):
             for first, second in (one, other), (other, one):
