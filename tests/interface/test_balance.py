@@ -54,12 +54,14 @@ def test_a_slow_machine_gives_slots_to_the_others(shell):
 
 
 @slow
-def test_survivors_cover_a_lost_machine_evenly_and_it_comes_back(shell):
+@pytest.mark.parametrize("rank", [0, 4])
+def test_survivors_cover_a_lost_machine_evenly_and_it_comes_back(shell, rank):
     arguments = "map_reduce", "--steps", 150
     job = start(
         shell, 4, 2, *arguments, "--balance", options=["--machine-timeout", 2], folder="run"
     )
-    lost = shell.status_when(lambda now: now.committed_steps > 5).agents[0].pid
+    seen = shell.status_when(lambda now: now.committed_steps > 5)
+    lost = next(each.pid for each in seen.agents if each.id == seen.workers[rank].agent)
     os.kill(lost, signal.SIGSTOP)
     shrunk = shell.status_when(lambda now: now.machines == 3).committed_steps
     shell.status_when(lambda now: now.committed_steps > shrunk + 3)

@@ -17,7 +17,8 @@ parser.add_argument("--die-at", type=int)
 args = parser.parse_args()
 
 slow = False
-if args.slow == os.environ["RANK"]:
+# This stands for the machine's speed. Through `os.environ`, it would count as a kept rank.
+if args.slow == os.environb[b"RANK"].decode():
     with open(f"slow-agents-{args.balance}", "a+") as agents:
         print(os.getppid(), file=agents, flush=True)
         agents.seek(0)
