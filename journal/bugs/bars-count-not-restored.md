@@ -5,5 +5,5 @@ An independent test of carried data found it.
 - How it showed: A loop that went by `bar.n` evaluated at other steps after a fork, with exit 0.
 - Cause: Every bar counted as a sink.
 - Fix: The count of a bar that the running code advances and reads is carried data, and so has a keeper. A bar that is first made in a pass, or wraps an iterable, is not covered by this.
-- At first no bar was restored in a file that used `job.first_step`. Now only one whose count is added to that begins anew. A total that is computed from it grows with the restored count.
+- No bar is restored in a file that uses `job.first_step`. [That is still open](bars-count-beside-first-step.md).
 - Test: `tests/state/test_exempt_data.py`.

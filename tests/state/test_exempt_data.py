@@ -56,13 +56,18 @@ def test_a_bar_that_counts_from_the_first_step_begins_anew(program):
 
 
 @pytest.mark.parametrize(
-    "arguments", ["total=9", "total=9, initial=start", "total=9 - start", "desc=str(start)"]
+    ("arguments", "read"),
+    [
+        ("total=len(rest)", "rest[bar.n]"),
+        ("total=9", "rest[bar.n]"),
+        ("total=9, initial=start", "bar.n, bar.total"),
+    ],
 )
-def test_a_bar_is_restored_beside_another_use_of_the_first_step(program, arguments):
+def test_a_bar_that_the_program_places_itself_is_left_alone(program, arguments, read):
     pytest.importorskip("tqdm")
     before = "from tqdm import tqdm; tqdm.monitor_interval = 0"
-    joined = f"start = job.first_step; bar = tqdm({arguments})"
-    program.write(before, "bar.update(); see(bar.n, bar.total)", joined=joined).assert_resumes()
+    joined = f"start = job.first_step; rest = range(9)[start:]; bar = tqdm({arguments})"
+    program.write(before, f"see({read}); bar.update()", joined=joined).assert_resumes()
 
 
 HANDLERS = {  # Each with the flag that it sets.

@@ -41,6 +41,28 @@ def test_a_fork_knows_where_its_parents_best_model_is(program):
     assert not fork.carried.lost and fork.seen[8] == parent.seen[8]
 
 
+def lost_with_another_number(program, monkeypatch, option, text):
+    monkeypatch.setattr("sys.argv", ["train.py", option, "2"])
+    inside = f"if n == 2: text = f'{text}'\nsee(text)"
+    parent = program.write("import sys; text = ''", inside).run()
+    monkeypatch.setattr("sys.argv", ["train.py", option, "4"])
+    return list(program.run(parent, 3, job_id="fork").carried.lost)
+
+
+@pytest.mark.parametrize(
+    ("option", "text", "lost"),
+    [
+        ("--epochs", "epoch {n}", []),
+        ("--epochs", "models/epoch-{n}.pt", []),
+        ("--seed", "epoch {n}", []),
+        ("--seed", "model-{sys.argv[2]}", ["text"]),
+        ("--run-id", "models/{sys.argv[2]}", ["text"]),
+    ],
+)
+def test_a_number_counts_only_if_it_names_the_run(program, monkeypatch, option, text, lost):
+    assert lost_with_another_number(program, monkeypatch, option, text) == lost
+
+
 @pytest.mark.slow
 def test_a_real_fork_leaves_its_parents_export(shell):
     before = "out, path = open('out').read(), None"

@@ -4,7 +4,8 @@ import msgspec
 import pytest
 
 from samestep.core.carried import OLDER
-from tests.state.test_restored_data import HELD, program
+from samestep.state.outside.relative import own_sources
+from tests.state.test_restored_data import HEAD, HELD, program
 from tests.state.written.loads import FILE, PROGRAMS
 
 __all__ = ["program"]
@@ -57,13 +58,33 @@ def test_an_operand_that_was_read_before_the_wait_is_named(program, monkeypatch,
         ("x.append(table(n))", True),
         ("x.append(threading.Thread()); x += [table(n)]", True),
         ("x.append(threading.Thread())", False),
+        ("x.append(threading.Thread() if n else None)", False),
+        ("x.append(threading.Thread() if n else table(n))", True),
+        ("one = threading.Thread(); one.daemon = True; x.append(one)", False),
+        ("one = threading.Thread(); one = table(n); x.append(one)", True),
+        ("one = threading.Thread(); (lambda one: x.append(one))(table(n))", True),
+        ("one = threading.Thread(); x.append(one)\nfor one in x: pass", False),
+        ("one = table(n); two = one; one = two; x.append(one)", True),
     ],
 )
-def test_what_it_left_out_is_named_unless_it_is_a_sink(program, inside, is_lost):
+def test_what_it_left_out_is_named_unless_it_is_a_sink(program, monkeypatch, inside, is_lost):
+    def sources():  # The test modules that happen to be imported have the same names.
+        return {path: text for path, text in own_sources().items() if text.startswith(HEAD)}
+
+    monkeypatch.setattr("samestep.state.outside.older.own_sources", sources)
     before = "left_out = []; table = str"
     unbroken = program.write(before, inside.replace("x", "left_out")).run()
     lost = program.run(unbroken, 3, saved=[older(["left_out"])]).carried.lost
     assert list(lost) == [f"{OLDER}`left_out`"] * is_lost
+
+
+def test_a_bar_that_begins_at_the_first_step_lacks_nothing(program):
+    pytest.importorskip("tqdm")
+    before = "from tqdm import tqdm; tqdm.monitor_interval = 0"
+    joined = "bar = tqdm(total=9, initial=job.first_step)"
+    unbroken = program.write(before, "bar.update(); see(bar.n)", joined=joined).run()
+    resumed = program.run(unbroken, 3, saved=[older([])])
+    assert not resumed.carried.lost and resumed.seen[8] == unbroken.seen[8]
 
 
 OUT_OF_STEP = {

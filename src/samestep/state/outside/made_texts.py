@@ -24,6 +24,7 @@ from samestep.state.outside.relative import own_sources, scopes_in, word_of
 
 _LONGEST, _MOST_SETTINGS = 300, 2000
 _VARIABLE = re.compile(r"""(?:environ(?:\.get)?|getenv)[(\[]["'](\w+)""")
+_NAMES_A_RUN = re.compile(r"(?<![a-z])(dir|fold|id|name|out|output|run|seed|tag|trial|version)$")
 _DELETING = "remove", "rmtree", "unlink"
 
 
@@ -56,7 +57,7 @@ class MadeTexts:
         return change.base.job == self._job or self._settings.keys() >= {*change.base.sources}
 
     def _parts_of(self, texts: list[str]) -> list[int]:
-        whole = "\n".join(texts)
+        whole = re.sub(r" \d+(?!\S)", " ", "\n".join(texts))  # "epoch 2" is no file's name.
         inside = ((key, re.escape(x)) for key, x in self._settings.items() if x in whole)
         return [key for key, x in inside if re.search(rf"(?<![^\W_]){x}(?![^\W_])", whole)]
 
@@ -99,7 +100,9 @@ def _stored(node: ast.AST) -> set[str]:
 def _settings(census: Census) -> Iterator[tuple[Any, str]]:
     """The arguments, and the texts that a variable, an attribute or a key began with."""
     words = [x for each in sys.argv[1:] for x in each.split("=", 1)]
-    yield from (each for each in pairwise(["", *words]) if each[1])
+    for option, word in pairwise(["", *words]):
+        if word and (not word.isdigit() or _NAMES_A_RUN.search(option)):  # A count is in any text.
+            yield option, word
     for name in sorted({x for text in own_sources().values() for x in _VARIABLE.findall(text)}):
         if not name.endswith(("RANK", "WORLD_SIZE")) and os.environ.get(name):
             yield name, os.environ[name]

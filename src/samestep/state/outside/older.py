@@ -72,11 +72,13 @@ def _begun(
         yield from _begun(node, start, end, {*changing, *targets})
 
 
-def _holds_sinks(word: str) -> bool:
-    """Whether the source gives it sinks, and nothing else."""
+def _holds_sinks(word: str, takers: tuple[str, ...] = ()) -> bool:
+    """Whether the source gives it sinks, and nothing else. `takers` are given its value."""
     texts = own_sources().values()
     makers = MAKERS_OF_SINKS - ({"submit"} if uses_results(texts) else set())
     nodes = [x for text in texts if word in text for x in ast.walk(scopes_in(text)[0])]
+    if word in takers or (takers and any(type(x) is ast.arg and x.arg == word for x in nodes)):
+        return False
     given: dict[ast.AST, ast.AST] = {}
     for node in nodes:  # An outer one comes first.
         match node:
@@ -84,12 +86,24 @@ def _holds_sinks(word: str) -> bool:
                 given.update(zip(targets, values, strict=False))
             case ast.Assign(targets, value):
                 given.update(dict.fromkeys(targets, value))
+            case ast.For(ast.Name() as target, ast.Name(items)) if items in takers:
+                given[target] = ast.Constant(None)  # It only gets back what the taker holds.
             case ast.withitem(value, ast.expr() as target):
                 given[target] = value
             case ast.Call(ast.Attribute(target, "append" | "add" | "extend"), [value]):
                 given[target] = value
             case _ if type(getattr(node, "ctx", None)) is ast.Store:
                 given.setdefault(node, node)
-    ours = (value for target, value in given.items() if word in map(word_of, ast.walk(target)))
-    made = [each for each in ours if ast.unparse(each) not in ("None", "[]", "{}")]
-    return bool(made) and all(type(x) is ast.Call and word_of(x.func) in makers for x in made)
+    ours = (x for x in given if word in map(word_of, ast.walk(x)) and word_of(x) != "daemon")
+    choices = (each for target in ours for each in _choices(given[target]))
+    made = [each for each in choices if ast.unparse(each) not in ("None", "[]", "{}")]
+    return bool(made) and all(
+        _holds_sinks(x.id, (*takers, word))
+        if type(x) is ast.Name
+        else type(x) is ast.Call and word_of(x.func) in makers
+        for x in made
+    )
+
+
+def _choices(value: ast.AST) -> list[ast.AST]:
+    return _choices(value.body) + _choices(value.orelse) if type(value) is ast.IfExp else [value]

@@ -104,18 +104,6 @@ class FirstStep:
         classes = (x for x in self._nodes if type(x) is ast.ClassDef and node in ast.walk(x))
         return node, next((each.name for each in classes), "")
 
-    def owners_of_added(self, attribute: str) -> set[str]:
-        """The last words of the objects whose attribute of this name is added to it."""
-        terms = self.attributes.get(attribute, ())
-        return {word_of(node.value) for node, _ in terms if type(node) is ast.Attribute}
-
-    def is_given_to(self, word: str, keyword: str) -> bool:
-        """Whether it may go into this argument of a call whose result gets that name."""
-        made = (x for x in self._nodes if type(x) is ast.Assign and word in map(word_of, x.targets))
-        entered = (x for x in self._nodes if type(x) is ast.withitem and word in _words(x))
-        given = (x for each in (*made, *entered) for x in ast.walk(each) if type(x) is ast.keyword)
-        return any(x.arg == keyword and _words(x.value) & self._swayed for x in given)
-
     def may_bound(self, function: str, shorter_by: int) -> bool:
         """Whether it may be why a `range` or an `islice` has another bound than the saver's."""
         heads = (x.iter for x in self._all_nodes if isinstance(x, ast.For | ast.comprehension))

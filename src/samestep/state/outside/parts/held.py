@@ -42,7 +42,6 @@ from samestep.state.outside.parts.process import Dotted, Stack, codes_in, dotted
 from samestep.state.outside.parts.running import Gone, variables
 from samestep.state.outside.parts.tables import is_table
 from samestep.state.outside.plain import NOT_PLAIN, plain_node
-from samestep.state.outside.relative import FirstStep
 from samestep.state.outside.saved import Saved
 
 _HELD = "held "  # The keys of these roots begin so.
@@ -127,8 +126,6 @@ class Descriptor(Named):
 class Bar(Named):
     """One that the program advances itself, and whose count it reads. Each epoch may have one."""
 
-    has_the_rest = False  # Whether its total is of the steps that this process has left.
-
     def find(self, stack: Stack) -> Any:
         return self._now(stack)
 
@@ -137,8 +134,6 @@ class Bar(Named):
 
     def put(self, value: Stack, key: str, item: Any) -> None:
         bar = self.find(value)
-        if self.has_the_rest and bar.total is not None:
-            bar.total += item - bar.n
         bar.n = bar.last_print_n = bar.initial = item
 
 
@@ -185,7 +180,7 @@ class Object(Named):
         return dict(todo)
 
 
-def find_held(stack: Stack, first_step: FirstStep) -> dict[str, Named]:
+def find_held(stack: Stack) -> dict[str, Named]:
     """By keys that are the same in each process. Call it when the loop begins."""
     found: dict[str, Named] = {}
     seen = set[int]()
@@ -198,11 +193,11 @@ def find_held(stack: Stack, first_step: FirstStep) -> dict[str, Named]:
                 key = f"{_HELD}{'.'.join(name)} in {frame.f_code.co_qualname}"
                 found[key] = kind(depth, name, value)
             seen.add(id(value))
-        read = set(re.findall(r"\b(\w+)\.n\b", source)) - first_step.owners_of_added("n")
+        # With the first step at hand, a bar may count only this process's passes.
+        read = () if "first_step" in source else set(re.findall(r"\b(\w+)\.n\b", source))
         for name in sorted({x[: x.index(word) + 1] for word in read for x in names if word in x}):
             if _is_advanced_by_hand(bar := _along(scope, name)[-1]):
-                found[f"{_HELD}{'.'.join(name)}.n"] = counting = Bar(depth, name, bar)
-                counting.has_the_rest = first_step.is_given_to(name[-1], "total")
+                found[f"{_HELD}{'.'.join(name)}.n"] = Bar(depth, name, bar)
     return found
 
 
