@@ -7,6 +7,7 @@ import textwrap
 import pytest
 
 from samestep.client import Target
+from samestep.core.messages.agents import StopRequest
 from tests.interface import small_jobs
 from tests.launcher.test_kept_files import FORMER_GRACE_S, write_program
 
@@ -415,5 +416,7 @@ def test_code_after_the_loop_hears_sigterm(shell, handler, code):
     shell.until(lambda: any(shell.folder.glob("waits-*")))
     job.signal(signal.SIGTERM)
     shell.until(lambda: "stopping" in job.err)
+    # That line comes before the leader knows. Until then, a worker that dies is started again.
+    assert Target.of_run(shell.folder / "run").request(StopRequest(), 120)
     os.kill(int(next(shell.folder.glob("waits-*")).name.removeprefix("waits-")), signal.SIGTERM)
     job.ends_with(code)

@@ -41,6 +41,7 @@ def test_a_launch_with_other_arguments_stops_at_any_earlier_step(shell):
     write(shell, before="state['large'] = np.zeros(3 << 20)")
     shell.environment["SAMESTEP_SECRET"], (host, port) = shell.secret, shell.address().split(":")
     line = "launch", "--dir", "run", "--hosts", host, "--port", port, "--workers", 1
+    line += "--coordinators", 1  # Only that one port is reserved.
     shell.run(*line, "--until", 6, "train.py", code=75)
     second = shell.start(*line, "--until", 3, "train.py", "another argument")
     if (code := second.process.wait()) != 75:
