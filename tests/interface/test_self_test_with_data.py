@@ -49,9 +49,9 @@ def test_no_rank_is_restarted_that_has_unsaved_data(shell, made_in):
 @pytest.mark.parametrize("carries", [False, True])
 def test_the_restarted_rank_closes_its_files_before_its_successor_starts(shell, carries):
     before = """
-        import atexit, gzip
+        import atexit, gc, gzip
         seen, log = [], gzip.open(f"rows{os.environb[b'RANK'].decode()}.gz", "at")
-        atexit.register(log.close)
+        atexit.register(log.close), gc.freeze()
         gzip.GzipFile.close = lambda file, close=gzip.GzipFile.close: time.sleep(0.5) or close(file)
     """
     loop = "print(n, file=log, flush=True)" + "; seen.append(n)" * carries

@@ -5,9 +5,10 @@ from importlib.util import find_spec
 
 import pytest
 
+from samestep.state.outside.relative import own_sources
 from tests.interface.small_jobs import run, write
 from tests.open.expected import expect, open_bug
-from tests.state.test_restored_data import program
+from tests.state.test_restored_data import HEAD, program
 
 __all__ = ["program"]
 
@@ -16,7 +17,11 @@ __all__ = ["program"]
 @pytest.mark.parametrize(
     ("test", "job"), [("path is None", "first"), ("n < 1", "fork"), ("n % 100 == 0", "fork")]
 )
-def test_a_job_with_another_output_is_not_given_the_old_path(program, test, job):
+def test_a_job_with_another_output_is_not_given_the_old_path(program, monkeypatch, test, job):
+    def sources():  # The test modules that happen to be imported have the same names.
+        return {path: text for path, text in own_sources().items() if text.startswith(HEAD)}
+
+    monkeypatch.setattr("samestep.state.outside.made_texts.own_sources", sources)
     inside = f"if {test}: path = OUT + '/model'\nsee(path)"
     parent = program.write("path = None", inside).run(OUT="old")
     later = program.run(parent, 3, OUT="new", job_id=job)

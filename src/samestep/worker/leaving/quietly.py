@@ -14,6 +14,7 @@ _ARCHIVES = {("zipfile", "ZipFile"), ("tarfile", "TarFile"), ("h5py", "File")}
 
 
 def exit_quietly(code: int) -> NoReturn:
+    gc.unfreeze()  # The list lacks what is frozen.
     objects = gc.get_objects()
     turns = {at: _turn(kind) for at, kind in {id(type(x)): type(x) for x in objects}.items()}
     files = (each for each in objects if turns[id(type(each))])
