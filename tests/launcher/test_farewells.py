@@ -7,7 +7,6 @@ import textwrap
 import pytest
 
 from samestep.client import Target
-from samestep.core.messages.agents import StopRequest
 from tests.interface import small_jobs
 from tests.launcher.test_kept_files import FORMER_GRACE_S, write_program
 
@@ -407,16 +406,29 @@ def test_a_launcher_waits_for_an_agent_that_no_status_had_shown(shell):
     assert (shell.folder / "exported").exists()
 
 
+SHOWS_THE_STOP = """
+from pathlib import Path
+from samestep.cli.main import main
+from samestep.protocol.leader.leader import Leader
+
+def request_stop(leader, plain=Leader.request_stop, heard=Path("heard").absolute(), **how):
+    plain(leader, **how)
+    heard.touch()
+
+Leader.request_stop = request_stop
+main()
+"""
+
+
 @pytest.mark.parametrize(("handler", "code"), [("asked.append(1)", 0), ("sys.exit(0)", 75)])
 def test_code_after_the_loop_hears_sigterm(shell, handler, code):
     before = f"asked = []; signal.signal(signal.SIGTERM, lambda *_: {handler})"
     after = "once(f'waits-{os.getpid()}')\nwhile not asked: time.sleep(0.02)"
     small_jobs.write(shell, before=before, after=after)
-    job = shell.start("run", "--dir", "run", "--coordinators", 1, "--workers", 1, "train.py")
+    line = "run", "--dir", "run", "--coordinators", 1, "--workers", 1, "train.py"
+    job = shell.start(*line, program=(shell.program[0], "-c", SHOWS_THE_STOP))
     shell.until(lambda: any(shell.folder.glob("waits-*")))
     job.signal(signal.SIGTERM)
-    shell.until(lambda: "stopping" in job.err)
-    # That line comes before the leader knows. Until then, a worker that dies is started again.
-    assert Target.of_run(shell.folder / "run").request(StopRequest(), 120)
+    shell.until((shell.folder / "heard").exists)  # Until then, a worker that dies is started again.
     os.kill(int(next(shell.folder.glob("waits-*")).name.removeprefix("waits-")), signal.SIGTERM)
     job.ends_with(code)
