@@ -19,6 +19,7 @@ Some cases hold by a named refusal, as their files say. Two of the tools' are me
 [The README](../README.md#known-issues) and [the rarer issues](../docs/known-issues.md) list the rest. Those that end in no name have no expected failure yet.
 
 The first fixes failed CI on [a timed check](bugs/two-tests-failed-a-sound-product.md), so they land together with the second.
+The last whole CI, at 1841f054, had 9,471 passed. Its four failures were one expected failure that read other tests' source, and that is mended. One line of source and three tests have changed since.
 
 ## Next
 
@@ -99,4 +100,4 @@ Not measured: a sharded job's weights are now held once for each worker, and eve
 
 With an H200, torch 2.11.0 and Python 3.12, `pytest -m '' tests/device -n 12` passed all 96 tests at afc8fa51, in 240 s.
 It needed wheels of backports.zstd, msgspec, pynacl, cffi, pycparser and setuptools, and `--no-build-isolation`.
-The machine started in one of four tries. Later fixes have not run on it.
+The machine started in one of five tries. Later fixes have not run on it.
