@@ -1,11 +1,15 @@
-# Open: a bar's count begins at 0 in a file that uses `job.first_step`
+# A bar's count began at 0 in a file that uses `job.first_step`
 
-It is what is left of [a find of an independent test of carried data](bars-count-not-restored.md).
+It is what was left of [a find of an independent test of carried data](bars-count-not-restored.md).
 
-**How it shows.** A loop that reads `bar.n` sees other counts after a resume, and nothing is named as lost. `initial=job.first_step` avoids it.
+**How it showed.** A loop that read `bar.n` saw other counts after a resume, and nothing was named as lost.
 
-**Cause.** Such a bar may be meant to count only this process's passes, so it is left alone.
+**Cause.** Such a bar may be meant to count only this process's passes, so every one was left alone.
 
-**An attempt that failed.** Restoring each bar whose count is not added to the first step [broke correct programs](bar-of-remaining-steps-restored.md), and was undone.
+**Fix.** `relative.py` follows both the first step and the count. If they never meet, the count is restored. The bar is left alone if the first step places it, or the count is an offset: in a sum, an index or a comparison. If they meet in another way, the count is named as unsaved.
 
-**Test.** `tests/open/test_unguessed_data.py`, an expected failure.
+**Cost.** That last case replays from step 0, or exits 2 in a long job. A bar that is now restored has a keeper.
+
+**An attempt that failed.** Restoring each bar whose count is not added to the first step [broke correct programs](bar-of-remaining-steps-restored.md).
+
+**Test.** `tests/state/test_exempt_data.py`.

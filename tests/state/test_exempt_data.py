@@ -61,6 +61,8 @@ def test_a_bar_that_counts_from_the_first_step_begins_anew(program):
         ("total=len(rest)", "rest[bar.n]"),
         ("total=9", "rest[bar.n]"),
         ("total=9, initial=start", "bar.n, bar.total"),
+        ("total=9 - start", "n, bar.n + 1 == bar.total"),
+        ("", "n, bar.n + 1 == len(rest)"),
     ],
 )
 def test_a_bar_that_the_program_places_itself_is_left_alone(program, arguments, read):
@@ -68,6 +70,39 @@ def test_a_bar_that_the_program_places_itself_is_left_alone(program, arguments, 
     before = "from tqdm import tqdm; tqdm.monitor_interval = 0"
     joined = f"start = job.first_step; rest = range(9)[start:]; bar = tqdm({arguments})"
     program.write(before, f"see({read}); bar.update()", joined=joined).assert_resumes()
+
+
+BAR = "from tqdm import tqdm; tqdm.monitor_interval = 0"
+
+
+@pytest.mark.parametrize(
+    "joined",
+    [
+        "logging_first_step = True; bar = tqdm(total=9)",
+        "bar = tqdm(total=9)  # Not from job.first_step.",
+        "bar = tqdm(total=9, desc=str(job.first_step))",
+        "start = job.first_step; print(start); bar = tqdm(total=9)",
+        "if job.first_step == 0: print('new')\nbar = tqdm(total=9)",
+    ],
+)
+def test_a_bar_is_restored_beside_another_use_of_the_first_step(program, joined):
+    pytest.importorskip("tqdm")
+    program.write(BAR, "bar.update(); see(bar.n % 4)", joined=joined).assert_resumes()
+
+
+@pytest.mark.parametrize(
+    "read",
+    [
+        "see(np.take(rest, bar.n))",
+        "see([x for at, x in enumerate(rest) if at == bar.n])",
+        "for at, x in enumerate(rest):\n  if at == bar.n: see(x)",
+    ],
+)
+def test_a_count_that_meets_the_first_step_in_another_way_is_named(program, read):
+    pytest.importorskip("tqdm")
+    joined = "rest = range(9)[job.first_step:]; bar = tqdm(total=9)"
+    run = program.write(BAR, f"{read}\nbar.update()", joined=joined).run()
+    assert run.carried.unsaved == ("the count that is computed with `job.first_step`, `bar`",)
 
 
 HANDLERS = {  # Each with the flag that it sets.

@@ -115,7 +115,9 @@ class Carried:
         sampler = Sampler(Saved(values))
         self._first_step, self._size, self._lock = FirstStep(), size, threading.RLock()
         self._relative = self._first_step.counts
-        self._held = find_held(stack_of(find_roots(self._relative, {})[0]))
+        self._held = find_held(
+            stack_of(find_roots(self._relative, {})[0]), self._first_step.counts_from
+        )
         self._effects = LostEffects(self._held)
         roots, covered = find_roots(self._relative, self._held)
         frames = {key: x.value for key, x in roots.items() if type(x.kind) is running.Frame}

@@ -21,7 +21,7 @@ from samestep.state.outside.frames import names_read, open_loops, running_frames
 from samestep.state.outside.interpreter import IS_KNOWN
 from samestep.state.outside.kinds import is_own_code
 from samestep.state.outside.parts.base import CANNOT_BE_SET
-from samestep.state.outside.parts.held import is_held
+from samestep.state.outside.parts.held import Bar, is_held
 from samestep.state.outside.parts.process import codes_in
 from samestep.state.outside.parts.running import FOR, LOOPS, variables
 from samestep.state.outside.relative import FirstStep, Term, own_sources, uses_results
@@ -127,6 +127,10 @@ class Judge:
                 found.add(WAIT)
         if self._has_moved:
             self.place = [Change(WAIT, (WAIT,), "", waits.mark_of(now), is_quiet=True)]
+        for change in (x for x in search.changes if is_held(x.path)):
+            bar = roots[str(change.path[0])].kind
+            if type(bar) is Bar and self._first_step.counts_from(bar.name[-1]) is None:
+                found.add(f"{BESIDE_FIRST}`{change.name}`")
         if joined := self._first_step.joined:
             counts = {
                 x.word: x.name
@@ -134,7 +138,6 @@ class Judge:
                 if type(x.node) is int
                 if _are_of(self._first_step.terms(x.word), search.owners[x.path][0]) is not False
             }
-            counts |= {x.key: x.name for x in search.changes if is_held(x.path) and x.key == "n"}
             for frame in (
                 own if any(x.name.startswith("the count in") for x in search.changes) else ()
             ):

@@ -10,7 +10,7 @@ import sys
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from functools import cache, cached_property
-from itertools import product
+from itertools import permutations, product
 from types import CodeType
 
 from samestep.state.outside.frames import Span, running_frames
@@ -18,6 +18,9 @@ from samestep.state.outside.kinds import attributes_of
 from samestep.system.own_code import is_own, is_own_file
 
 _FUNCTIONS = ast.FunctionDef, ast.AsyncFunctionDef
+_COUNT = "(count)"  # The word for a bar's `n`.
+_AS_AN_OFFSET = ast.Add, ast.Sub, ast.Compare, ast.Subscript
+_JOINS = ast.BinOp, ast.Compare, ast.Subscript
 Place = tuple[ast.AST | None, str]  # A variable with its scope, or an attribute or key with none.
 Term = tuple[ast.AST, str]  # An expression, with the name of the class in which it stands.
 
@@ -57,6 +60,7 @@ class FirstStep:
         self.counts: dict[CodeType, frozenset[str]] = {}  # By function, the variables added to it,
         self.attributes: dict[str, list[Term]] = defaultdict(list)  # and the attributes and keys.
         self._nodes: list[ast.AST] = []
+        self._bars: dict[str, bool | None] = {}
         self._firsts, self._texts = {"first_step"}, set(map(_source, codes))
         if not any("first_step" in text for text in self._texts):
             return
@@ -116,6 +120,54 @@ class FirstStep:
         calls = (each for each in self._all_nodes if type(each) is ast.Call)
         return any(_words(x) & self._swayed for x in calls if word_of(x.func).endswith(function))
 
+    def counts_from(self, bar: str) -> bool | None:
+        """Whether the program places this bar by it, or uses the count as an offset from it.
+
+        None if the two meet in another way. Then either count may be wrong in a new process.
+        """
+        if bar not in self._bars:
+            self._bars[bar] = self._counts_from(bar)
+        return self._bars[bar]
+
+    def _counts_from(self, bar: str) -> bool | None:
+        def words(node: ast.AST) -> set[str]:
+            read = (x.value for x in ast.walk(node) if type(x) is ast.Attribute and x.attr == "n")
+            return _words(node) | ({_COUNT} if bar in map(word_of, read) else set())
+
+        counts = self._spread(words, self._nodes, [_COUNT])
+        firsts = self._spread(_words, self._nodes) - counts
+        loops = (x for x in self._nodes if isinstance(x, ast.For | ast.comprehension))
+        items = {word for x in loops if _words(x.iter) & firsts for word in _words(x.target)}
+
+        def meet(*terms: ast.AST) -> bool:
+            return any(x & counts and y & firsts for x, y in permutations(map(words, terms), 2))
+
+        found: bool | None = False
+        shown = set[ast.AST]()
+        for node in self._nodes:  # An outer one comes first.
+            match node:
+                case ast.Call(function, _, keywords) if "tqdm" in word_of(function):
+                    if any(
+                        words(x) & firsts for x in keywords if x.arg in ("initial", "total", None)
+                    ):
+                        return True
+                case ast.Assign([ast.Attribute(owner, "n"), *_], value) if word_of(owner) == bar:
+                    if words(value) & firsts:
+                        return True
+                case ast.Call(ast.Attribute(owner, method), values) if word_of(owner) == bar:
+                    if method in ("reset", "update") and any(words(x) & firsts for x in values):
+                        return True
+                    shown.update(ast.walk(node))
+                case ast.Call(ast.Name("print")):
+                    shown.update(ast.walk(node))
+                case ast.expr() if meet(*ast.iter_child_nodes(node)):
+                    if isinstance(getattr(node, "op", node), _AS_AN_OFFSET):
+                        return True
+                    found = found if node in shown else None
+                case ast.BinOp() | ast.Compare() | ast.Subscript() if node not in shown:
+                    found = None if words(node) & counts and words(node) & items else found
+        return found
+
     @property
     def may_choose(self) -> bool:
         """Whether it may decide which loop the program enters."""
@@ -134,7 +186,9 @@ class FirstStep:
         texts = {*others, *self._texts} if others or self._nodes else ()
         return [node for text in texts for node in ast.walk(scopes_in(text)[0])]
 
-    def _spread(self, words: Callable[[ast.AST], set[str]], nodes: list[ast.AST]) -> set[str]:
+    def _spread(
+        self, words: Callable[[ast.AST], set[str]], nodes: list[ast.AST], seeds: Iterable[str] = ()
+    ) -> set[str]:
         flows: list[tuple[str, set[str]]] = []
         for node in nodes:
             match node:
@@ -153,7 +207,7 @@ class FirstStep:
                     flows += ((each.arg or "", words(each.value)) for each in keywords)
                     for names in self._parameters.get(word_of(function), ()):
                         flows += zip(names, map(words, values), strict=False)
-        found = set(self._firsts)
+        found = set(seeds or self._firsts)
         while more := {target for target, used in flows if target and used & found} - found:
             found |= more
         return found

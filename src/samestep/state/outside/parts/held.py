@@ -11,7 +11,7 @@ import os
 import re
 import stat
 import weakref
-from collections.abc import Collection, Iterator, MutableMapping
+from collections.abc import Callable, Collection, Iterator, MutableMapping
 from contextlib import suppress
 from enum import Enum
 from functools import partial
@@ -180,7 +180,9 @@ class Object(Named):
         return dict(todo)
 
 
-def find_held(stack: Stack) -> dict[str, Named]:
+def find_held(
+    stack: Stack, counts_from_first_step: Callable[[str], bool | None]
+) -> dict[str, Named]:
     """By keys that are the same in each process. Call it when the loop begins."""
     found: dict[str, Named] = {}
     seen = set[int]()
@@ -193,10 +195,10 @@ def find_held(stack: Stack) -> dict[str, Named]:
                 key = f"{_HELD}{'.'.join(name)} in {frame.f_code.co_qualname}"
                 found[key] = kind(depth, name, value)
             seen.add(id(value))
-        # With the first step at hand, a bar may count only this process's passes.
-        read = () if "first_step" in source else set(re.findall(r"\b(\w+)\.n\b", source))
+        read = set(re.findall(r"\b(\w+)\.n\b", source))
         for name in sorted({x[: x.index(word) + 1] for word in read for x in names if word in x}):
-            if _is_advanced_by_hand(bar := _along(scope, name)[-1]):
+            bar = _along(scope, name)[-1]
+            if _is_advanced_by_hand(bar) and not counts_from_first_step(name[-1]):
                 found[f"{_HELD}{'.'.join(name)}.n"] = Bar(depth, name, bar)
     return found
 
