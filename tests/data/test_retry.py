@@ -152,6 +152,7 @@ def test_a_job_outlasts_a_brief_outage_and_stops_for_a_lasting_one(shell):
     assert re.search(r"DataError: .*a\.txt: Input/output error", lasting.err.splitlines()[-2])
 
 
+LOADED = "samestep.Manifest.load('corpus.json')"
 POOL_JOB = """
 import os, samestep
 from samestep.system import patience
@@ -169,11 +170,14 @@ print("sum", state["sum"])
 
 
 @pytest.mark.slow
-def test_a_pool_waits_for_its_corpus_and_so_does_a_workers_successor(shell, corpus, indexed):
+@pytest.mark.parametrize(
+    "data", ['"corpus.json"', LOADED, f"samestep.Manifest.mix({{'a': ({LOADED}, 1)}})"]
+)
+def test_a_pool_waits_for_its_corpus_and_so_does_a_workers_successor(shell, corpus, indexed, data):
     for number in range(80):
         (corpus / f"{number}.txt").write_text(f"{number}\n")
     indexed()
-    (shell.folder / "job.py").write_text(POOL_JOB)
+    (shell.folder / "job.py").write_text(POOL_JOB.replace('join("corpus.json"', f"join({data}"))
     job = shell.start("run", "--pool", "1-1", "--dir", "run", "--checkpoint-dir", "all", "job.py")
 
     def waits(times):

@@ -49,6 +49,19 @@ def test_a_pool_names_the_data_and_waits_for_a_machine(make, how):
     goes_on(pool, 3)
 
 
+def test_a_pool_halts_if_no_machine_comes_and_resumes_with_the_data(make):
+    pool = with_program(make(Pool, pool="2-3", coordinators=1))
+    pool.add(), pool.add()
+    pool.has(2)
+    last = pool.add()
+    pool.logs(NAMED)
+    pool.kill_hosts(last)
+    pool.ends(Exit.USAGE, LOSS)
+    pool.open_run()
+    pool.add(workers=2), pool.add()
+    goes_on(pool, 2)
+
+
 @pytest.mark.parametrize("balance", [False, True])
 def test_a_job_above_its_minimum_does_too(make, balance):
     job = with_program(make(machines=3, min_machines=2), balance=balance)

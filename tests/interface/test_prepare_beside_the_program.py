@@ -7,12 +7,14 @@ import os
 import signal
 import socket
 import subprocess
+import sys
 import threading
 import time
 from collections import Counter, OrderedDict, UserDict, defaultdict, namedtuple
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager
 from multiprocessing.pool import ThreadPool
+from pathlib import Path
 from queue import Queue
 
 import numpy as np
@@ -22,6 +24,7 @@ from samestep.core.errors import UsageError
 from samestep.core.order.order import Order
 from samestep.data.feed import Feed
 from samestep.data.manifest import Manifest
+from samestep.system.deadlock import Seclusion
 from samestep.worker.prepare.preparers import Place, Preparers
 from samestep.worker.prepare.value_file import PrepareError
 
@@ -314,6 +317,48 @@ def test_a_wait_for_a_thread_of_the_programs_is_refused_by_name():
             value(0)
     finally:
         requests.put(None)
+
+
+@pytest.mark.parametrize("way", ["sleeps", "times out", "has a thread"])
+def test_polling_for_a_thread_of_the_programs_is_refused_by_name(monkeypatch, way):
+    monkeypatch.setattr("samestep.worker.prepare.preparers._LOOK_EVERY_MS", 5)
+    monkeypatch.setattr("samestep.worker.prepare.preparers._POLLING_S", 0.2)
+    asked, answered = threading.Event(), threading.Event()
+
+    def prepare(_part):
+        asked.set()
+        if way == "has a thread":
+            threading.Timer(10**6, print).start()
+        while not answered.wait({"sleeps": 0, "times out": 0.05}.get(way)):
+            time.sleep(0.05)
+
+    threading.Thread(target=lambda: asked.wait() and answered.set(), name="server").start()
+    try:
+        with preparing(prepare) as value, pytest.raises(ChildProcessError, match=r"poll.*server"):
+            value(0)
+    finally:
+        asked.set()
+
+
+@pytest.mark.parametrize("way", ["reads", "waits for a process"])
+def test_a_process_in_touch_with_others_is_not_secluded(way):
+    code = {
+        "reads": "while True: os.read(0, 1); os.write(1, b'.'); time.sleep(0.05)",
+        "waits for a process": "os.read(0, 1)",
+    }
+    command = [sys.executable, "-c", f"import os, time\n{code[way]}"]
+    with subprocess.Popen(
+        command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0
+    ) as child:
+        try:
+            while Path(f"/proc/{child.pid}/syscall").read_text().split()[1:4:2] != ["0x0", "0x1"]:
+                time.sleep(0.01)
+            seclusion = Seclusion(child.pid)
+            for _ in range(3):
+                assert way != "reads" or (child.stdin.write(b".") and child.stdout.read(1))
+                assert seclusion.measure_s() == 0
+        finally:
+            child.kill()
 
 
 @pytest.mark.parametrize("waker", ["a time-out", "its own thread", "another process"])

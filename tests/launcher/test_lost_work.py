@@ -46,11 +46,22 @@ def test_a_drain_fails_if_only_the_leaver_has_a_checkpoint(shell, way, within_s,
     assert ("steps [0, 2" in told and f"keep the folder {leaver.home}" in told) == bool(code)
 
 
-@pytest.mark.parametrize(("machines", "way"), [(3, "kill"), (2, "drain")])
-def test_a_rank_that_was_read_before_the_loop_follows_a_shrink(shell, machines, way):
-    before = """
-    IS_MAIN = os.environ["RANK"] == "0"
-    agent = f"agent-{os.getppid()}"
+@pytest.mark.parametrize(
+    ("machines", "way", "read"),
+    [
+        (3, "kill", "os.environ['RANK']"),
+        (2, "drain", "os.environ['RANK']"),
+        (2, "drain", "ranks.rank()"),
+    ],
+)
+def test_a_rank_that_was_read_before_the_loop_follows_a_shrink(shell, machines, way, read):
+    (folder := shell.folder / "site-packages").mkdir()
+    (folder / "ranks.py").write_text("import os\ndef rank(): return os.getenv('RANK')")
+    before = f"""
+    sys.path.append({str(folder)!r})
+    import ranks
+    IS_MAIN = {read} == "0"
+    agent = f"agent-{{os.getppid()}}"
     assert os.path.exists(agent) or not os.path.exists("begun")  # No machine comes back.
     once(agent)
     """

@@ -1,4 +1,4 @@
-"""A job that loses a machine ends with no export, or is refused."""
+"""A job that loses a machine is refused."""
 
 import sys
 
@@ -28,16 +28,6 @@ def without_its_first_machine(shell, **options):
     (shell.folder / "go").touch()
     shell.until(lambda: job.process.poll() is not None)
     return job
-
-
-@open_bug("rank-read-by-library-goes-stale")
-def test_a_rank_that_a_library_has_read_follows_a_shrink(shell):
-    (folder := shell.folder / "site-packages").mkdir()
-    (folder / "ranks.py").write_text("import os\ndef is_main(): return os.environ['RANK'] == '0'")
-    before = f"sys.path.append({str(folder)!r}); import ranks\nIS_MAIN = ranks.is_main()"
-    write(shell, before=before, loop=PASS, after="IS_MAIN and once('exported')", steps=400)
-    assert "RESULT 400" in without_its_first_machine(shell).ends_with(0).out
-    expect((shell.folder / "exported").exists())
 
 
 # Any job then counts as too long to replay unasked. The roles are forked from this process.

@@ -1,4 +1,8 @@
-"""A rank that only decides or enters a `print` is not kept, so it costs no worker a new start."""
+"""Which reads of the rank may be kept, and so cost a worker a new start."""
+
+import os
+import subprocess
+import sys
 
 import pytest
 
@@ -21,3 +25,25 @@ from samestep.worker.start.first_rank import _only_prints
 def test_only_a_print_is_harmless(tmp_path, text, is_harmless):
     (file := tmp_path / "train.py").write_text(f"with job:\n    {text}\n    train()\n")
     assert _only_prints(str(file), 2) == is_harmless
+
+
+READS = """
+from samestep.worker.start import first_rank
+first_rank.watch()
+import ranks
+assert first_rank.as_read() is None
+kept = ranks.rank()
+assert first_rank.as_read() == 2
+"""
+
+
+def test_a_library_keeps_the_rank_only_if_it_asks_by_name(tmp_path):
+    (folder := tmp_path / "site-packages").mkdir()
+    (folder / "ranks.py").write_text(
+        "import os\n"
+        "seen = dict(os.environ), os.environ.copy(), [os.environ[name] for name in os.environ]\n"
+        "def rank(): return os.getenv('RANK')"
+    )
+    (script := tmp_path / "a.py").write_text(READS)
+    variables = os.environ | {"RANK": "2", "PYTHONPATH": str(folder)}
+    subprocess.run([sys.executable, script], env=variables, check=True)

@@ -16,7 +16,7 @@ from samestep.agent.process import Process, Template, WorkerProcess
 from samestep.agent.worker_link import WorkerLink
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import ExitOrder
-from samestep.core.messages.workers import Crashing, Ending, FromWorker, ToWorker
+from samestep.core.messages.workers import Crashing, Ending, FromWorker, Joined, ToWorker
 from samestep.data import retry
 from samestep.device import visible
 from samestep.protocol.member.member import Member
@@ -33,6 +33,7 @@ log = logging.getLogger(__name__)
 _FRAME = re.compile(r'File ".*", line \d+')
 _RETRY_S = 1.0  # The least time between two templates, in case each one dies at once.
 _POLL_S = 0.1
+_MOST_MANIFESTS = 4096  # Linux allows 128 KiB for a variable.
 
 
 class _Worker(NamedTuple):
@@ -66,6 +67,7 @@ class WorkerProcesses:
         self._notice, self._former = notice, former
         self._spawned_at = time.monotonic()
         self._closing = False
+        self._manifests = ""  # See `retry.LOADED_VARIABLE`.
         self._crash_sites: set[tuple[str, ...]] = set()
 
     def connect(self, member: Member) -> None:
@@ -87,7 +89,8 @@ class WorkerProcesses:
         places = {"RANK": rank, "LOCAL_RANK": local_rank, "WORLD_SIZE": world_size}
         gpus = visible.variables_for(local_rank, self._count)
         standing = retry.NEW if self._member.heartbeats.is_newcomer else retry.SERVED
-        pool = {retry.POOL_VARIABLE: standing} if self._member.context.policy.pool else {}
+        told = {retry.POOL_VARIABLE: standing, retry.LOADED_VARIABLE: self._manifests}
+        pool = told if self._member.context.policy.pool else {}
         former = {former_files.VARIABLE: str(self._former.folder)}
 
         def begin(_: object = None) -> None:
@@ -230,6 +233,8 @@ class WorkerProcesses:
         worker = self._workers.get(local_rank)
         if isinstance(message, Ending) or worker is None or worker.process is not process:
             return
+        if isinstance(message, Joined):
+            self._manifests = " ".join(message.manifests[:_MOST_MANIFESTS])
         if isinstance(message, Crashing) and message.traceback:
             self._log_crash(self._workers[local_rank].process.label(), message)
         if not self._closing:

@@ -24,7 +24,7 @@ from samestep.core.order.shuffle import Blocks, Ids
 from samestep.core.order.steps import whole_number
 from samestep.data import whereabouts
 from samestep.data.partitions import Values
-from samestep.data.retry import ReadFailed, retrying
+from samestep.data.retry import ReadFailed, of_manifest, retrying
 from samestep.system.atomic import replacing
 from samestep.system.paths import Location, is_url, locate, refuse_url
 from samestep.system.stores import Url
@@ -171,7 +171,9 @@ class Manifest:
     def load(cls, path: StrPath, *, root: StrPath | None = None) -> "Manifest":
         """Read a manifest. `root`, or $SAMESTEP_DATA_ROOT, says where its corpus is now."""
         place = locate(path)
-        stored = retrying(lambda: _read(place if is_url(path) else Path(path)))
+        name = str(place) if is_url(path) else os.path.abspath(path)
+        with of_manifest(name):
+            stored = retrying(lambda: _read(place if is_url(path) else Path(path)))
         here = os.path.dirname(str(place) if is_url(path) else os.path.realpath(path))
         moved_to = root or os.environ.get(ROOT_VARIABLE)
         roots = [_join(stored.folder, s.files.root) for s in stored.sources if s.files]
@@ -204,7 +206,7 @@ class Manifest:
             return replace(found, table=table, linked_root=linked_root)
 
         manifest = cls(replace(s, files=s.files and resolve(s.files)) for s in stored.sources)
-        manifest.path = str(place) if is_url(path) else os.path.abspath(path)
+        manifest.path = name
         return manifest
 
     def save(self, path: StrPath) -> None:

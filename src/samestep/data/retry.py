@@ -12,22 +12,29 @@ import errno
 import os
 import sys
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from contextvars import ContextVar
 from threading import Event
 from typing import TypeVar
+
+from xxhash import xxh3_64_hexdigest
 
 from samestep.core.errors import DataError
 from samestep.system import patience
 
 WRONG_PATH = {errno.ENOENT, errno.ENOTDIR, errno.EISDIR, errno.EACCES, errno.EPERM, errno.ELOOP}
+_TRIES_PER_NOTICE = 240
 POOL_VARIABLE = "SAMESTEP_POOL_MACHINE"
 NEW, SERVED = "new", "served"
 """What a pool's agent tells each worker of its machine."""
+LOADED_VARIABLE = "SAMESTEP_POOL_MANIFESTS"
+"""It also tells them what the earlier workers had `loaded` when they called `join`."""
 
 T = TypeVar("T")
 under_way = Event()
 """Set in a worker whose job has committed a step, and so has shown its paths to be right."""
+loaded: set[str] = set()
+"""A digest of the place of each manifest that this process has read."""
 _is_of_the_job = ContextVar("is_of_the_job", default=False)
 
 
@@ -49,6 +56,15 @@ def of_the_job() -> Iterator[None]:
         _is_of_the_job.reset(token)
 
 
+@contextmanager
+def of_manifest(place: str) -> Iterator[None]:
+    """A manifest that an earlier worker has read before `join` counts as the job's."""
+    digest = xxh3_64_hexdigest(os.fsencode(place))
+    with of_the_job() if digest in os.environ.get(LOADED_VARIABLE, "").split() else nullcontext():
+        yield
+    loaded.add(digest)
+
+
 def retrying(read: Callable[[], T], *, worked_before: bool = False) -> T:
     """Call `read` until it no longer raises `ReadFailed`, or the time is up."""
     for count in patience.tries():
@@ -62,8 +78,9 @@ def retrying(read: Callable[[], T], *, worked_before: bool = False) -> T:
                 notice = f"retrying for up to {patience.PATIENCE_S:g} s: {error}"
                 print(f"samestep: {notice}", file=sys.stderr)
     if is_awaited:
-        print(f"samestep: the pool waits for its corpus: {failure}", file=sys.stderr)
-        for _ in patience.tries(for_ever=True):
+        for count in patience.tries(for_ever=True):
+            if not count % _TRIES_PER_NOTICE:  # A preparer that stays silent is taken for hung.
+                print(f"samestep: the pool waits for its corpus: {failure}", file=sys.stderr)
             try:
                 return read()
             except ReadFailed as error:

@@ -62,6 +62,11 @@ class Efforts:
         return {group for group in links if sum(gains[x] for x in links[group]) >= least}
 
 
+def work_s(pid: int) -> float:
+    """It grows faster than the clock while the process is at work."""
+    return _spent(pid, _stat(pid))
+
+
 def _spent(pid: int, stat: list[bytes]) -> float:
     """The seconds of least work that the process and its ended children have done."""
     return sum(map(int, stat[11:15])) / _TICKS / _CPU_S + bytes_moved(str(pid)) / _BYTES

@@ -13,6 +13,7 @@ from samestep.core.messages.workers import Admit, Joined, Unhurried
 from samestep.core.order.order import ORDER_VERSION, Order
 from samestep.core.order.steps import GlobalBatch, stages_of, whole_number
 from samestep.core.os_text import storable
+from samestep.data import retry
 from samestep.data.feed import Feed
 from samestep.data.manifest import Manifest
 from samestep.data.overlap import overlaps
@@ -120,7 +121,7 @@ class Job:
             raise UsageError("a program may call `samestep.join` only once")
         self._session, self._limit, self._forms = link, start.limit, state.forms
         link.state = state
-        link.queue(Joined(start, own_files().edition(), first_rank.as_read()))
+        link.queue(Joined(start, own_files().edition(), first_rank.as_read(), (*retry.loaded,)))
         admit, snapshot = link.receive()
         assert isinstance(admit, Admit)
         for remark in overlaps(corpus) if admit.rank == 0 else ():

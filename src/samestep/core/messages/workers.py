@@ -132,6 +132,7 @@ class Joined(Record, frozen=True, tag=True):
     start: Start
     edition: tuple[SourceFile, ...] = ()  # The files of `start.code`, for its agent to keep.
     read_rank: int | None = None  # RANK, if the program has read it.
+    manifests: tuple[str, ...] = ()  # See `retry.loaded`.
 
 
 class ReadRank(Record, frozen=True, tag=True):

@@ -26,6 +26,7 @@ from samestep.protocol.history import History
 from samestep.protocol.layout import seats_of
 
 REBUILD_S = 60.0  # How much is replayed unasked. The data may well be harmless.
+_ACCEPTED_BY = " (--recover lossy accepts that)"
 
 
 def is_cheap_to_rebuild(history: History) -> bool:
@@ -133,7 +134,12 @@ def shortfall(history: History, policy: Policy, machines: Sequence[Machine], wan
     is_resume = {each.id for each in old}.isdisjoint(each.id for each in machines)
     is_asked = len(machines) >= wanted and (wanted < len(old) or is_resume)
     loss = "" if is_asked else _lost_by_shrinking(history, policy, machines)
-    return loss and f"{loss} (--recover lossy accepts that)"
+    return loss and loss + _ACCEPTED_BY
+
+
+def is_shortfall(reason: str) -> bool:
+    """Whether a reason to wait for machines is one that `shortfall` gave."""
+    return reason.endswith(_ACCEPTED_BY)
 
 
 def check_size(history: History, policy: Policy, machines: Sequence[Machine]) -> None:

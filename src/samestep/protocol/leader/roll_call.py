@@ -34,6 +34,7 @@ from samestep.protocol.leader import (
 )
 from samestep.protocol.leader.cover import Cover
 from samestep.protocol.leader.leavers import Leavers, reason_to_stay
+from samestep.protocol.leader.lost_keeper import KeeperWait
 from samestep.protocol.leader.proofs import least_trust, rank_to_restart
 from samestep.protocol.leader.recovery import (
     OTHER_INITIAL_STATE,
@@ -86,7 +87,7 @@ class RollCall:
         self._began_at = self._answered_at = term.port.now()
         self._complete_at: float | None = None
         self._links_counted = False
-        self._leavers = Leavers(self._began_at)
+        self._leavers, self._keeper_wait = Leavers(self._began_at), KeeperWait(term)
         term.checkpoint_schedule.cancel()
         term.roster.step_s = cover.lateness.usual_s
         waiting = replace(term.directive, action=Action.WAIT, save=False, inquire=False)
@@ -142,6 +143,7 @@ class RollCall:
         roster.unstarted |= unstarted.to_leave_out(self._term, self._answers)
         machines = roster.choose_machines(old, wanted, resize=resize)
         self.is_short = isinstance(machines, str)
+        self._keeper_wait.review(machines if isinstance(machines, str) else "")
         if isinstance(machines, str):
             self._require_room(wanted)
             return self._wait_for_machines(machines)

@@ -29,7 +29,7 @@ from samestep.core.order.order import Order
 from samestep.core.order.steps import slots_at, whole_number
 from samestep.data.feed import Feed
 from samestep.state.tensors import imported_torch
-from samestep.system.deadlock import endless_waits
+from samestep.system.deadlock import Seclusion, endless_waits
 from samestep.system.linux import die_with
 from samestep.system.offsets import hang_up, read_offsets, unshare_offsets
 from samestep.worker.prepare import value_file
@@ -40,6 +40,7 @@ PREPARERS = 2
 _PARTS_AHEAD = 2  # For each process, as in torch's DataLoader.
 _MOST_BEGUN = 16  # For each process. Answers that nobody wants must not fill its socket.
 _LOOK_EVERY_MS = 2000  # For a deadlock, while an answer is awaited.
+_POLLING_S = 600.0  # Three workers in a row then take as long as any idle rank gets by default.
 _HUNG_UP = errno.EPIPE, errno.EBADF
 _REQUEST = struct.Struct("4q")
 
@@ -196,14 +197,17 @@ class _Process:
         self._begun.popleft().answer = FileIO(descriptors[0])
 
     def _await_answer(self) -> None:
-        answers, before = select.poll(), None
+        answers, before, seclusion = select.poll(), None, Seclusion(self._pid)
         answers.register(self._socket, select.POLLIN)
         while not answers.poll(_LOOK_EVERY_MS):
-            waits = endless_waits(self._pid)
-            if waits and waits == before and not answers.poll(0):
+            waits, secluded_s = endless_waits(self._pid), seclusion.measure_s()
+            is_endless = waits and waits == before
+            if (is_endless or secluded_s > _POLLING_S) and not answers.poll(0):
                 names = ", ".join(self._left_behind[-8:]) or "none"  # Libraries start theirs first.
+                polls = f"has only slept for {secluded_s:.0f} s, and seems to poll"
                 raise ChildProcessError(  # The next worker's fork may find the lock free.
-                    "`prepare` would wait for ever for a lock, a queue or a thread. The processes "
+                    f"`prepare` {'would wait for ever' if is_endless else polls} "
+                    "for a lock, a queue or a thread. The processes "
                     f"that run it lack the program's other threads ({names}), and keep any lock "
                     "that one of them held when the loop began. Make what it waits for in `prepare`"
                 )

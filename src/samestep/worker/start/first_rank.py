@@ -1,42 +1,63 @@
-"""Notes whether the program's own code reads its rank before the loop. It may then have kept it."""
+"""Notes whether the program, or a library, reads the rank before the loop. It may have kept it."""
 
 import ast
 import linecache
 import os
 import sys
+from collections.abc import Iterator
 from functools import cache
 from traceback import walk_stack
+from types import FrameType
 from typing import Any
 
 from samestep.system.own_code import is_own
 
 _ENVIRON: Any = type(os.environ)
 _PASSING_ON = "os", "collections.abc"
+# A Trainer tells these of each new rank, so only what they hand to the program can go stale.
+_TOLD_LIBRARIES = "accelerate.", "transformers."
+_GETTERS = {"process_index", "is_main_process", "is_world_process_zero", "should_save"}
 _PLAIN_CALLS = {"print", "int", "str", "len", "os.getenv", "os.environ.get"}
-_plain_get = _ENVIRON.__getitem__
+_plain_get, _plain_names = _ENVIRON.__getitem__, _ENVIRON.__iter__
 _read: list[int] = []
 
 
 def watch() -> None:
     rank = int(os.environ.get("RANK", "0"))
+    # Many libraries go through all variables as they are imported. This object marks such a read.
+    listed = b"RANK".decode()
 
     def get(environment: Any, name: Any) -> Any:
         if name == "RANK":
-            note(rank)
+            note(rank, by_libraries=name is not listed)
         return _plain_get(environment, name)
 
-    _ENVIRON.__getitem__ = get
+    def names(environment: Any) -> Iterator[Any]:
+        return (listed if name == "RANK" else name for name in _plain_names(environment))
+
+    _ENVIRON.__getitem__, _ENVIRON.__iter__ = get, names
 
 
-def note(rank: int) -> int:
+def note(rank: int, *, by_libraries: bool = True) -> int:
     """The caller is about to give this rank to its own caller."""
-    if _ENVIRON.__getitem__ is not _plain_get:
+    if _ENVIRON.__getitem__ is not _plain_get and not _read:
         callers = (frame for frame, _ in walk_stack(sys._getframe(1).f_back))
-        outer = (x for x in callers if x.f_globals.get("__name__") not in _PASSING_ON)
-        caller = next(outer, None)
-        if caller and is_own(code := caller.f_code):
-            _read.extend(() if _read or _only_prints(code.co_filename, caller.f_lineno) else [rank])
+        caller = next((each for each in callers if not _passes_on(each)), None)
+        if caller and _may_keep(caller, by_libraries=by_libraries):
+            _read.append(rank)
     return rank
+
+
+def _passes_on(frame: FrameType) -> bool:
+    module = str(frame.f_globals.get("__name__"))
+    is_getter = module.startswith(_TOLD_LIBRARIES) and frame.f_code.co_name in _GETTERS
+    return is_getter or module in _PASSING_ON
+
+
+def _may_keep(frame: FrameType, *, by_libraries: bool) -> bool:
+    if is_own(frame.f_code):
+        return not _only_prints(frame.f_code.co_filename, frame.f_lineno)
+    return by_libraries and not str(frame.f_globals.get("__name__")).startswith("samestep.")
 
 
 @cache
@@ -72,4 +93,4 @@ def as_read() -> int | None:
 
 
 def stop() -> None:
-    _ENVIRON.__getitem__ = _plain_get
+    _ENVIRON.__getitem__, _ENVIRON.__iter__ = _plain_get, _plain_names
