@@ -1,12 +1,18 @@
-# A program's single change of one holder's piece is taken for a fault (open)
+# A program's single change of one holder's piece was taken for a fault
 
 **Found** while mending [the same for `state`](single-change-taken-for-a-fault.md).
 
-**How it shows.** The `update` of `Sharded` adds 1,000 to `piece.state` on rank 2, once, if it is the first to create a file. The job exits 0 without that change.
+**How it showed.** The `update` of `Sharded` adds 1,000 to `piece.state` on rank 2, once, if it is the first to create a file. The job exited 0 without that change.
 
-**Cause.** A wrong piece that does not come again in the review is undone with no evidence of a fault.
+**Cause.** A wrong piece that did not come again in the review was undone with no evidence of a fault.
 
-**Why it is open.** No fix was tried. The search for a flipped bit covers only the arrays of `state`. It would need the gap between the copies from a `Tie` too, and a search by each holder.
-And `test_a_job_goes_on_after_a_flip_in_a_holders_state` requires the job to ride out a change to a single number in every piece of a holder at once, which that rule would not accept.
+**Fix.** A piece now needs the same evidence as a state: a second finding, or one flipped bit. A piece's digest has no inverse, so each update also reports the sum of its arrays' checksums.
+The `Finding` or `Tie` has the gap of the first piece that differs, and at the end of the review its holders search it. In a piece, a single float counts too, if the flip changes it by less than about a millionth.
+`test_a_job_goes_on_after_a_flip_in_a_holders_state` plants such flips, and is unchanged.
 
-**Test.** `test_a_change_that_the_program_makes_once_in_one_holders_piece_stops_the_job`, in `tests/open/test_faulty_hardware.py`.
+**Tests.** `test_a_change_that_the_program_makes_once_in_one_holders_piece_stops_the_job` and `test_a_flip_in_a_piece_is_recognized_after_the_last_update`, in `tests/faults/test_wrong_states.py`.
+
+**Cost.** One more pass over each piece's state in each step, which was not timed. A single fault that an update has spread, as Adam's would spread a flip in its moments, now ends in exit 4 after the review, and a resume goes on.
+`Finding` and `Tie` have new fields with defaults.
+
+**Left.** A program whose one change is exactly such a bit sends the same messages as the fault, so no rule can tell them apart.

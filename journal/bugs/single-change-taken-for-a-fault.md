@@ -22,5 +22,4 @@ That halt clears the suspect, so a machine that does this rarely is named each t
 **Left.**
 
 - A program whose one change is exactly one such bit, as from 1.0 to 1.5 in one element, is still taken for a fault. The fault tests plant their flips in just that way, so no rule can tell the two apart.
-- [A holder's piece of `Sharded`](changed-piece-taken-for-a-fault.md) is judged as before.
 - The simulator's faulty machine changes whole arrays, so its reviews of a state now pass only after a second finding. Only real processes test the flipped bit.

@@ -25,6 +25,7 @@ rank, machine = int(os.environ["RANK"]), f"machine-{{os.getppid()}}"
 if rank == {first_rank} and os.path.exists("faulty") and once("chosen"):
     once(machine)
 is_faulty = lambda: os.path.exists(machine)
+is_first = once(f"began-{{rank}}")
 state = dict(w=np.ones({size}, np.float32), n=0)
 if {sharded}:
     first = lambda piece: dict(m=np.ones_like(piece.weights), seen=np.ones(1, np.float32))
@@ -239,3 +240,26 @@ def test_wrong_moments_that_have_reached_the_weights_lead_to_a_sound_fork(shell)
     assert "Step 11 is the first that is wrong" in halted.messages[-1]
     assert job.run(code=4).messages[-1] == halted.messages[-1]
     assert model(job.fork_from(halted)) == job.sound_model()
+
+
+@pytest.mark.parametrize(
+    ("change", "step", "copies"),
+    [("+= 1000", 7, 3), ("+= 0.5", 7, 2), ("*= 2", 13, 3)],  # The second changes one bit.
+)
+def test_a_change_that_the_program_makes_once_in_one_holders_piece_stops_the_job(
+    shell, change, step, copies
+):
+    update = f"if (n, rank) == ({step}, 2) and is_first: piece.state['seen'] {change}"
+    job = Job(shell, machines=4, sharded=True, copies=copies, update=update)
+    told = job.run(code=4).messages[-1]
+    assert "copies of the sharded state differ" in told
+    assert "does not look like a flipped bit" in told
+    assert job.suspects() == []
+    assert model(job.run()) == job.sound_model()
+
+
+def test_a_flip_in_a_piece_is_recognized_after_the_last_update(shell):
+    update = "if (n, rank) == (13, 2) and is_first: flip(piece.state['seen'], 1)"
+    job = Job(shell, machines=4, sharded=True, update=update)
+    assert model(job.run()) == job.sound_model()
+    assert job.suspects() == [("agent-2", "piece", False)]

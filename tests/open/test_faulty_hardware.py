@@ -4,7 +4,6 @@ import re
 
 import pytest
 
-from tests.faults.test_wrong_states import Job
 from tests.interface.small_jobs import result, run, status, write
 from tests.open.expected import expect, open_bug
 
@@ -43,13 +42,6 @@ def test_each_message_after_a_flipped_bit_has_a_fork_that_gives_the_right_model(
         (line,) = re.findall(r"`samestep (fork [^`]*)`", halt.messages[-1])
         shell.run(*line.replace("RUN", "run").replace("NEW", f"fork{number}").split())
         assert result(run(shell, folder=f"fork{number}")) == 140
-
-
-@open_bug("changed-piece-taken-for-a-fault")
-def test_a_change_that_the_program_makes_once_in_one_holders_piece_stops_the_job(shell):
-    update = "if (n, rank) == (7, 2) and once('changed'): piece.state['seen'] += 1000"
-    Job(shell, sharded=True, copies=3, update=update)
-    expect(ended(shell).process.returncode == 4)
 
 
 @open_bug("07-lone-survivor-drift-rest")

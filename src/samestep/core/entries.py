@@ -526,6 +526,7 @@ class Finding(Record, frozen=True, tag=21):
     doubt: str = ""  # Why no review can clear the program, if none can.
     is_final: bool = False  # The machine is kept out for the rest of the run.
     gap: int = 0  # How far its state's digests were from the others', if known. See `state.flips`.
+    piece: int | None = None  # The one that has the gap, if that is not the state's.
 
 
 class Claim(Record, frozen=True):
@@ -544,6 +545,7 @@ class Tie(Record, frozen=True, tag=22):
     sound_at: int
     difference: str
     doubt: str
+    gap: int = 0
 
 
 Entry = (

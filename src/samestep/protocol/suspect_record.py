@@ -50,14 +50,22 @@ class SuspectRecord:
 
     @property
     def unexplained(self) -> Finding | None:
-        """The wrong state in review, unless its machine has been found wrong under two ranks."""
+        """The wrong state or piece in review, unless its machine was wrong under two ranks."""
         faulty = {each.machine.home for each in self.in_review if each.is_final}
-        states = (each for each in self.in_review if each.what is Wrong.STATE)
+        states = (each for each in self.in_review if not each.what.is_work)
         return next((each for each in states if each.machine.home not in faulty), None)
 
     @property
     def gap(self) -> int:
-        return self.unexplained.gap if self.unexplained else 0
+        found = self.unexplained
+        return found.gap if found and found.piece is None else 0
+
+    @property
+    def piece_gaps(self) -> tuple[tuple[int, int], ...]:
+        found = self.unexplained
+        return (
+            ((found.piece, found.gap),) if found and found.piece is not None and found.gap else ()
+        )
 
     @property
     def doubts_holder(self) -> bool:

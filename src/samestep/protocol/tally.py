@@ -174,6 +174,13 @@ class Tally:
     def odd_ranks(self) -> set[int]:
         return set[int]().union(*(poll.odd_ranks() for poll in self._polls.values()))
 
+    def gap_of(self, piece: int) -> int:
+        """The `Finding.gap` between its copies, or zero unless there are just two kinds."""
+        assert self.pieces is not None
+        digests = {held[piece] for held in self.pieces.digests.values() if piece in held}
+        totals = [self.pieces.totals.get(digest, 0) for digest in digests]
+        return min(_gap(*totals), default=0) if len(totals) == 2 else 0
+
     def compared_ranks(self) -> set[int]:
         """Those that have a say in every difference of states or weights."""
         voters = [set(poll.since) for poll in self._polls.values() if poll.dissent]
@@ -326,7 +333,8 @@ def _merge_pieces(ours: HeldPieces, theirs: HeldPieces, step: int) -> HeldPieces
     updates = theirs.updates if ours.updates is None else ours.updates
     footprint = max(filter(None, (ours.footprint, theirs.footprint)), default=None)
     digests, weights = ours.digests | theirs.digests, ours.weights | theirs.weights
-    return HeldPieces(ours.sharding, digests, updates, footprint, weights)
+    totals, is_flip = ours.totals | theirs.totals, ours.is_flip or theirs.is_flip
+    return HeldPieces(ours.sharding, digests, updates, footprint, weights, totals, is_flip)
 
 
 def _differing(ours: dict[str, int], theirs: dict[str, int]) -> str | None:

@@ -98,6 +98,7 @@ class Directive(Record, frozen=True, tag=True):
     plan: SavePlan = SavePlan()  # For `save`.
     step_s: float = 0.0  # See `Go`.
     gap: int = 0  # Likewise.
+    piece_gaps: tuple[tuple[int, int], ...] = ()  # Each after its piece. See `SeekFlip`.
     all_try: bool = False  # Every holder of a piece tries its update, since one is a suspect.
     void: bool = False  # At a roll call: this step's results were spoilt, so forget them.
     voids: int = 0  # Whenever this rises, likewise. See `AuditRecord`.

@@ -53,14 +53,22 @@ class Update(Record, frozen=True, tag=True):
     writing: Writing
 
 
+class SeekFlip(Record, frozen=True, tag=True):
+    """Comes with a piece's state. Asks whether one flipped bit explains this `Finding.gap`."""
+
+    gap: int
+
+
 class PieceDone(Record, frozen=True, tag=True):
-    """Answers `Build` or `Update`. It comes with the state if that is in new memory.
+    """Answers `Build`, `Update` or `SeekFlip`. It comes with the state if that is in new memory.
 
     If the state was written nowhere, it comes with the new weights.
     """
 
     weights: int  # Their checksum.
     state: Block | None
+    total: int = 0  # The sum of the checksums of an updated state's arrays. See `state.flips`.
+    is_flip: bool = False
 
 
 class NewWeights(Record, frozen=True, tag=True):
@@ -77,6 +85,8 @@ class HeldPieces(Record, frozen=True):
     updates: bool | None  # Whether the body called `update`. None if no worker here ran it.
     footprint: Footprint | None = None
     weights: dict[int, int] = field(default_factory=dict)  # By piece, its new weights' checksum.
+    totals: dict[int, int] = field(default_factory=dict)  # By digest. See `PieceDone`.
+    is_flip: bool = False  # See `SeekFlip`.
 
 
 class Misfit(Record, frozen=True):
@@ -97,5 +107,5 @@ class Echo(Record, frozen=True, tag=True):
     """The agent sends it back. Like any message, it tells of the memory that has been let go."""
 
 
-ToHolder = Build | PieceSum | Update | NewWeights | Room | DropRun | Echo
+ToHolder = Build | PieceSum | Update | SeekFlip | NewWeights | Room | DropRun | Echo
 FromHolder = Declared | PieceDone | RoomWanted | Echo

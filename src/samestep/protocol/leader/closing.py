@@ -57,7 +57,8 @@ def close_step(
     if tie and not tie.of_weights and (found := odd_states.break_tie(term, tally, is_spoilt=False)):
         return found
     if step == history.cursor and not tie:
-        suspects.require_certainty(history, tally.since, is_flip=tally.findings.is_flip)
+        is_flip = tally.findings.is_flip or bool(tally.pieces and tally.pieces.is_flip)
+        suspects.require_certainty(history, tally.since, is_flip=is_flip)
     stopping.require_proof(tally)
     is_owed = step - 1 in history.matching.owed and term.recorded_state(step) is not None
     if is_owed and tally.checked and history.is_matched(step, tally.admitted_at.values()):

@@ -88,9 +88,10 @@ def break_tie(term: Term, tally: Tally, *, is_spoilt: bool) -> Finding | None:
     what, machine = Wrong.UPDATE if is_spoilt else Wrong.PIECE, wrong[0].machine
     ranks = range(wrong[0].rank, wrong[0].rank + machine.workers)
     doubt = tie.doubt * (machine.home not in term.history.suspects.latest)
-    return suspects.convict(
+    finding = suspects.convict(
         term, machine, what, tie.sound_at, tie.difference, ranks=ranks, doubt=doubt
     )
+    return replace(finding, gap=tie.gap, piece=tie.piece)
 
 
 def _judge_pieces(term: Term, view: View, tally: Tally) -> Finding | Tie:
@@ -106,12 +107,14 @@ def _judge_pieces(term: Term, view: View, tally: Tally) -> Finding | Tie:
     piece = min(split)
     if len(split[piece]) == 2:
         claims = [*split[piece].items()]
-        return _tie(term, view, tally.step, piece, claims, tally.difference, tally.since, False)
+        tie = _tie(term, view, tally.step, piece, claims, tally.difference, tally.since, False)
+        return replace(tie, gap=tally.gap_of(piece))
     if len(odd) > 1:
         raise MustHalt(Exit.NOT_REPRODUCIBLE, tally.difference)
     ranks = [rank for rank, machine in enumerate(_seats(view)) if machine in odd]
     sound_at, difference, doubt = _weigh(term, view, tally.difference, ranks, tally.since)
-    return suspects.convict(term, odd.pop(), Wrong.PIECE, sound_at, difference, doubt=doubt)
+    finding = suspects.convict(term, odd.pop(), Wrong.PIECE, sound_at, difference, doubt=doubt)
+    return replace(finding, gap=tally.gap_of(piece), piece=piece)
 
 
 def _alone(digests: Mapping[Machine, int]) -> set[Machine]:

@@ -574,6 +574,7 @@ class Running:
             past=history.past,
             step_s=history.step_s,
             gap=history.suspects.gap if step == history.cursor else 0,
+            piece_gaps=history.suspects.piece_gaps if step == history.cursor else (),
             all_try=history.suspects.doubts_holder,
             written=history.written,
             reading=history.reading,

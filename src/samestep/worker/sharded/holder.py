@@ -17,6 +17,7 @@ from samestep.core.messages.shards import (
     NewWeights,
     PieceDone,
     PieceSum,
+    SeekFlip,
     ToHolder,
     Update,
     Writing,
@@ -24,6 +25,7 @@ from samestep.core.messages.shards import (
 from samestep.core.reduce.arithmetic import checksum
 from samestep.core.shards.cut import Segment
 from samestep.state import piece_file
+from samestep.state.flips import is_one_flip_away
 from samestep.state.tensors import aligned_empty
 from samestep.transport import memory
 from samestep.transport.memory import Bytes
@@ -67,9 +69,14 @@ class Holder:
             state = self._build(order.piece, memory.allocate, self._weights.frozen)
             self._answer(PieceDone(0, block_of(state)), state)
             return
+        assert data is not None
+        if isinstance(order, SeekFlip):
+            arrays = dict(enumerate(_arrays_in(data)))
+            is_flip = is_one_flip_away(arrays, order.gap, is_piece=True)
+            self._answer(PieceDone(0, None, is_flip=is_flip), None)
+            return
         if self.update is None:
             raise UsageError("only some ranks called `update` of their `Sharded` in this step")
-        assert data is not None
         match order:
             case PieceSum():
                 self._sum = data
@@ -127,7 +134,9 @@ class Holder:
         if is_trial:
             self._answer(PieceDone(checksum(weights), None), weights)
         else:
-            self._answer(PieceDone(checksum(weights), block_of(state)), None if region else state)
+            total = sum(checksum(each.reshape(-1).view(np.uint8)) for each in _arrays_in(state))
+            done = PieceDone(checksum(weights), block_of(state), total % 2**64)
+            self._answer(done, None if region else state)
 
     def _read_weights(self, index: int, allocate: Callable[[int], Bytes]) -> Bytes:
         dtype = self._weights.dtypes[index]
@@ -166,6 +175,10 @@ def _run(function: Callable[[Piece], object], piece: Piece, state: dict[str, NDA
     for old, new in pairs.values():
         if new is not old:
             old[...] = new
+
+
+def _arrays_in(state: Bytes) -> list[NDArray[Any]]:
+    return [array for stretch in piece_file.read(state) for array in stretch.arrays.values()]
 
 
 def _private(size: int) -> Bytes:

@@ -26,6 +26,7 @@ _AMPLE = 1 << 60
 class Held:
     data: Bytes
     block: Block
+    total: int = 0  # See `PieceDone`.
     readers: int = 0  # Writes to disk that have yet to end.
 
 
@@ -117,7 +118,7 @@ class Pieces:
             del writers[piece]
             check(done)
             assert done.state is not None
-            held[piece] = Held(old.data if old and not data.size else data, done.state)
+            held[piece] = Held(old.data if old and not data.size else data, done.state, done.total)
 
         return written
 

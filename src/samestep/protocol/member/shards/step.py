@@ -21,6 +21,7 @@ from samestep.core.messages.shards import (
     NewWeights,
     PieceDone,
     PieceSum,
+    SeekFlip,
     Update,
     Writing,
 )
@@ -70,6 +71,8 @@ class ShardedStep:
     ) -> None:
         self.doubts = False  # Whether every holder tries the update, since an owner may be new.
         self.has_copy: Callable[[], bool] = lambda: False  # Of the state, for new workers.
+        self.gaps: dict[int, int] = {}  # By piece, those that a worker has yet to explain.
+        self._is_flip: bool | None = False  # None while one tries to.
         self._port, self._local_workers, self._pieces = port, local_workers, pieces
         self._layout, self._exchange, self._backlog = plans.layout, exchange, backlog
         self._plans, self._gauge = plans, gauge
@@ -194,6 +197,8 @@ class ShardedStep:
                 break
         if self._awaited or None in self._tried.values() or not pieces.is_complete:
             return False
+        if self._is_flip is None or (able and self.gaps.keys() & pieces.held.keys()):
+            return False
         for piece, checksum in self._tried.items():
             self._compare(piece, self._owner_of(piece), self._weights[piece][1], checksum or 0)
         return all(piece in self._sums for piece in self._updated or () if piece in pieces.owners)
@@ -206,7 +211,9 @@ class ShardedStep:
         digests = {place: {piece: digest_of(pieces.held[piece].block) for piece in held}}
         weights = {x: each[1] for x, each in self._weights.items() if held.get(x) == place}
         updates = self._updated is not None if self._local_workers.voters else None
-        return HeldPieces(pieces.specs.sharding, digests, updates, pieces.footprint, weights)
+        totals = {x: total for at, x in digests[place].items() if (total := pieces.held[at].total)}
+        sharding, is_flip = pieces.specs.sharding, bool(self._is_flip)
+        return HeldPieces(sharding, digests, updates, pieces.footprint, weights, totals, is_flip)
 
     def commit(self) -> None:
         """Has the workers update the pieces, and then take the new weights."""
@@ -285,6 +292,11 @@ class ShardedStep:
         elif not self._step and (missing := pieces.missing):
             worker.begin_errand(pieces.write(missing[0], worker, lambda _: None))
             self._port.workers.send(worker.local_rank, Build(missing[0]))
+        elif doubted := self.gaps.keys() & pieces.held.keys():
+            piece, self._is_flip = doubted.pop(), None
+            worker.begin_errand(self._sought)
+            seek = SeekFlip(self.gaps.pop(piece))
+            self._port.workers.send(worker.local_rank, seek, pieces.held[piece].data)
         else:
             return False
         return True
@@ -293,6 +305,9 @@ class ShardedStep:
         worker.begin_errand(answered)
         self._port.workers.send(worker.local_rank, PieceSum(), self._sums[order.piece])
         self._port.workers.send(worker.local_rank, order, state)
+
+    def _sought(self, done: PieceDone, _: Bytes) -> None:
+        self._is_flip = done.is_flip
 
     def _publish(self, piece: int, done: PieceDone, weights: Bytes) -> None:
         if piece in self._tried:
