@@ -8,7 +8,6 @@ import pytest
 
 from tests.interface.small_jobs import result, run, write
 from tests.interface.test_carried_data import edit
-from tests.open.expected import expect, open_bug
 
 pytestmark = pytest.mark.slow
 EXPORT = "print(state['w'][0], file=open('exported', 'a'), flush=True)"
@@ -180,14 +179,20 @@ def test_so_does_one_that_may_not_fill_its_copy_anew(shell):
     assert "makes `first` from the first" in run(shell, workers=1, code=2).err
 
 
-@open_bug("skip-overwrites-export-of-zero-first-weights")
-def test_so_does_one_whose_copy_equals_an_earlier_array(shell):
-    write(shell, before="other = np.zeros(2)", inside=f"w = state['w'] - first + other; {SAVE}")
-    edit(shell, LOOP, f"first = state['w'].copy()\n    {LOOP[:-1]} if not {OWN_FILE} else ():")
+@pytest.mark.parametrize(
+    ("before", "copy"),
+    [
+        ("other = np.zeros(2)", "first = state['w'].copy()"),
+        ("first = np.zeros(2)", "first[:] = state['w']"),
+        ("first = 0.0", "first = float(state['w'][0])"),
+    ],
+)
+def test_so_does_one_whose_copy_equals_an_earlier_value(shell, before, copy):
+    write(shell, before=before, inside=f"w = state['w'] - first; {SAVE}")
+    edit(shell, LOOP, f"{copy}\n    {LOOP[:-1]} if not {OWN_FILE} else ():")
     run(shell, workers=1)
-    again = shell.start("run", "--dir", "run", "--coordinators", 1, "--workers", 1, "train.py")
-    shell.until(lambda: again.process.poll() is not None)
-    expect(exported(shell) == ["12", "12"])
+    assert "makes `first` from the first" in run(shell, workers=1, code=2).err
+    assert exported(shell) == ["12", "12"]
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="skip-refused-for-refilled-copy")

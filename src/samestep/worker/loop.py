@@ -31,6 +31,7 @@ from samestep.data.feed import Feed
 from samestep.state.checkpoint_file import carried_in
 from samestep.state.contents import parts
 from samestep.state.generators import mark_system_entropy
+from samestep.state.outside.preamble import UNRECORDED
 from samestep.state.state import State
 from samestep.transport.memory import Bytes
 from samestep.worker.body.repeat import Repeat
@@ -161,7 +162,8 @@ class Loop:
         if self._may_skip:
             self._again.as_before = [name for name in agrees if agrees[name]]
             error = self._skips(f"has skipped its loop, at {place}")
-        elif names := [x for x in self._again.as_before if not agrees.get(x, True)]:
+        elif unlike := [x for x in self._again.as_before if not agrees.get(x, True)]:
+            names = dict.fromkeys(x.removesuffix(UNRECORDED) for x in unlike)
             error = UsageError(
                 f"the program has skipped its loop, at {place}, so it has only the job's last "
                 f"state. But it makes {listed(names)} from the first. Go through the loop even if "

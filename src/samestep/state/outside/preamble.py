@@ -30,6 +30,8 @@ from samestep.state.outside.roots import find_roots
 from samestep.state.outside.samples import Sampler
 from samestep.state.outside.saved import Saved
 
+UNRECORDED = "?"
+
 
 class Preamble:
     """Make it in `join`, and call `end` when the loop begins, before the restore."""
@@ -68,13 +70,21 @@ class Preamble:
         """Call where the program skips its loop, in place of `end`.
 
         Of the variables that it has yet to use, it says which are as they were before that loop.
+        A checkpoint has no sample of what was like something in `join`, as a copy of zeros may be.
+        Those parts of a variable are judged by that likeness, under a name of their own.
         """
         theirs = {x.path[1:]: x.node for x in saved if is_record(x)}
         roots, found = find_roots({})[0], dict[str, bool]()
-        for path, _, sample in _samples(self._values) if theirs else ():
+        is_used = cache(_is_used)
+        for path, at, sample in _samples(self._values):
             frame, name = roots[str(path[0])].value, _variable(path)
-            if path in theirs and type(frame) is FrameType and _is_used(frame, name):
+            if type(frame) is not FrameType or not is_used(frame, name):
+                continue
+            if path in theirs:
                 found[name] = found.get(name, True) and sample == theirs[path]
+            elif at is None or path[1:] == (name,):  # A library's thread may change the rest.
+                name += UNRECORDED
+                found[name] = found.get(name, True) and (at, sample) in self._at_join
         return found
 
     def digests(self) -> dict[str, int]:
