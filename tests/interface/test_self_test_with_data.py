@@ -2,10 +2,12 @@
 
 import gzip
 import json
+import zipfile
 
 import pytest
 
 from .small_jobs import result, run, write
+from .test_carried_data import edit
 
 pytestmark = pytest.mark.slow
 
@@ -71,3 +73,56 @@ def test_it_does_not_clean_up_what_the_other_ranks_still_use(shell):
     run(shell, "--until", 5, code=75)
     (shell.folder / "cleaned").unlink()
     assert "self-test" in run(shell).err
+
+
+def test_after_an_edit_hidden_state_is_found_one_step_later(shell):
+    write(shell, before=BEFORE, loop="seen.append(n); state['w'] += libc.rand() * (n >= 5)")
+    run(shell, "--until", 5, workers=3, code=75)
+    edit(shell, '"RESULT"', '"THE RESULT"')
+    assert "started anew at step 6" in run(shell, workers=3, code=4).err
+
+
+def test_and_the_restarted_rank_has_its_data_then_too(shell):
+    after = "json.dump(seen, open(f'seen{job.rank}', 'w'))"
+    write(shell, before=BEFORE, loop="seen.append(n * job.rank)", after=after)
+    run(shell, "--until", 5, code=75)
+    edit(shell, '"RESULT"', '"THE RESULT"')
+    assert "self-test" in run(shell).err
+    assert json.loads((shell.folder / "seen1").read_text()) == list(range(12))
+
+
+def test_a_file_is_closed_before_the_one_that_it_writes_to(shell):
+    before = """
+        import atexit, gzip, io, zipfile
+        name = f"rows{os.getpid()}"
+        archive = zipfile.ZipFile(name + ".zip", "w")
+        logs = archive.open("rows", "w"), io.BufferedWriter(gzip.open(name + ".gz", "wb"))
+        [atexit.register(each.close) for each in (archive, *logs)]
+    """
+    write(shell, before=before, loop="logs[0].write(b'%d ' % n); logs[1].write(b'%d ' % n)")
+    run(shell, "--until", 5, code=75)
+    assert "self-test" in run(shell).err
+    assert len(paths := list(shell.folder.glob("rows*.gz"))) == 5
+    for path in paths:
+        with zipfile.ZipFile(path.with_suffix(".zip")) as archive:
+            assert archive.read("rows") == gzip.decompress(path.read_bytes()) != b""
+
+
+@pytest.mark.parametrize(
+    ("sink", "ranks", "is_tested"),
+    [("name", (0, 1), False), ("name", (0,), True), ("open(name, 'wb')", (0, 1), True)],
+)
+def test_no_parquet_file_is_left_unfinished(shell, sink, ranks, is_tested):
+    parquet = pytest.importorskip("pyarrow.parquet")
+    before = f"""
+        import atexit, pyarrow, pyarrow.parquet
+        name, row = f"{{os.getpid()}}.parquet", pyarrow.table(dict(x=[1]))
+        if int(os.environb[b"RANK"]) in {ranks}:
+            atexit.register(getattr(sink := {sink}, "close", int))
+            writer = pyarrow.parquet.ParquetWriter(sink, row.schema)
+            atexit.register(writer.close), writer.write_table(row)
+    """
+    write(shell, before=before)
+    run(shell, "--until", 5, code=75)
+    assert ("self-test" in run(shell).err) == is_tested
+    assert {parquet.read_table(x).num_rows for x in shell.folder.glob("*.parquet")} == {1}

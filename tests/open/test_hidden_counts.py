@@ -2,23 +2,10 @@
 
 import pytest
 
-from tests.interface.small_jobs import result, run, write
-from tests.interface.test_carried_data import edit
-from tests.interface.test_self_test_with_data import BEFORE
+from tests.interface.small_jobs import result, write
 from tests.open.expected import expect, open_bug
 
 pytestmark = pytest.mark.slow
-
-
-@open_bug("no-self-test-after-an-edit")
-def test_the_first_resume_after_an_edit_finds_hidden_state_beside_a_list(shell):
-    write(shell, before=BEFORE, loop="seen.append(n); state['w'] += libc.rand() * (n >= 5)")
-    run(shell, "--until", 5, workers=3, code=75)
-    edit(shell, '"RESULT"', '"THE RESULT"')
-    job = shell.start("run", "--dir", "run", "--coordinators", 1, "--workers", 3, "train.py")
-    if code := job.process.wait():
-        assert code == 4 and "started anew at step" in job.err
-    expect(code == 4)
 
 
 # Only the last step uses a draw, so that no audit before it finds a difference.

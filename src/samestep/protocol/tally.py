@@ -289,6 +289,7 @@ class Tally:
             collects=ours.collects or theirs.collects,
             delivered=max(ours.delivered, theirs.delivered),
             is_late=ours.is_late or theirs.is_late,
+            last_writer=max(ours.last_writer, theirs.last_writer),
         )
 
 

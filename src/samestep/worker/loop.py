@@ -40,6 +40,7 @@ from samestep.worker.body.stand_in import OutOfReach, StandIn
 from samestep.worker.delivery import Callback, Deliverer
 from samestep.worker.ending import end_program, go_back_a_step
 from samestep.worker.evaluation import Evaluator
+from samestep.worker.leaving.quietly import would_spoil_a_file
 from samestep.worker.prepare.preparers import Preparers
 from samestep.worker.seeding import loop_seed, seed_generators
 from samestep.worker.seen import seen
@@ -406,6 +407,8 @@ class Loop:
 
         proof = work.digests if work else None
         findings = self_check.findings(now, proof, computed=computed, gap=go.gap)
+        if go.self_test and would_spoil_a_file():
+            findings = replace(findings, last_writer=self.rank)
         weights = self._sharded.weights.digests() if self._sharded and self.world_size > 1 else {}
         run.finish(with_files(replace(findings, layout=layout, weights=weights)), busy_s)
         session.step_took(time.perf_counter() - self._resumed_at)

@@ -87,7 +87,7 @@ class SelfCheck:
     def skip_loop(self, saved: Sequence[bytes | None], rank: int) -> dict[str, bool]:
         """Call in place of `end_preamble`. See `Preamble.agreement`."""
         share = share_of(saved, rank)
-        return self._preamble.agreement([*share.own, *share.common]) if share else {}
+        return self._preamble.agreement([*share.own, *share.common] if share else [])
 
     def begin_loop(self, saved: Sequence[bytes | None], rank: int, step: int) -> None:
         """`saved` has what each rank's `carried_bytes` gave for the restored checkpoint."""

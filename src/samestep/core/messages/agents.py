@@ -103,6 +103,7 @@ class Directive(Record, frozen=True, tag=True):
     void: bool = False  # At a roll call: this step's results were spoilt, so forget them.
     voids: int = 0  # Whenever this rises, likewise. See `AuditRecord`.
     audit: Audit | None = None
+    self_test: bool = False  # See `Go`.
 
 
 class HeartbeatReply(Record, frozen=True, tag=True):
@@ -251,6 +252,7 @@ class Findings(Record, frozen=True):
     collects: bool = False  # See `Delivered`.
     delivered: int = 0  # As in `Checkpoint`, but zero if this worker had been given no row.
     is_late: bool = False  # See `Checkpoint`.
+    last_writer: int = -1  # At a self-test, the last rank whose restart would spoil a file.
 
     def with_work(self, digests: dict[str, int]) -> "Findings":
         """A new worker may have built another first state, so a proof compares what came of it."""

@@ -62,6 +62,7 @@ class Go(Record, frozen=True, tag=True):
     saves_soon: int = 0  # It is likely to be asked for one of so many shares of its state soon.
     step_s: float = 0.0  # The least that a recent step took, which says how often to digest.
     gap: int = 0  # At the end of a review, its `Finding.gap`.
+    self_test: bool = False  # A worker may be restarted after this run.
 
 
 class GiveDigests(Record, frozen=True, tag=True):

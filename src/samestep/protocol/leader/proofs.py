@@ -35,6 +35,7 @@ from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History
 from samestep.protocol.layout import ranks_by_place
 from samestep.protocol.old_runs import would_lack_modes
+from samestep.protocol.tally import Tally
 
 _NEW_JOB_TESTED_AT = 2  # By this step the program has made its first updates.
 
@@ -145,12 +146,23 @@ def trial_of(commit: Commit, history: History, *, disputed: bool, self_test: boo
 
 def rank_to_restart(history: History) -> int | None:
     """The rank that the self-test is to restart: the last one that is sure to have records."""
-    trial, view, start = history.trial, history.view, history.start
+    trial = history.trial
     if trial is None or trial.restart is not Restart.LAST_RANK or history.trial_begun:
         return None
+    return _tested_rank(history, trial.commit.slots)
+
+
+def restart_is_harmless(history: History, tally: Tally, slots: int) -> bool:
+    """The self-test stands back where it would cost the program's data, or one of its files."""
+    loses_data = history.checks.saved and tally.findings.unsaved
+    return not loses_data and tally.findings.last_writer < _tested_rank(history, slots)
+
+
+def _tested_rank(history: History, slots: int) -> int:
+    view, start = history.view, history.start
     assert view is not None and start is not None
     batches = (batch for _, batch in start.settings.global_batch)
-    working = min(view.world_size, trial.commit.slots, *batches)
+    working = min(view.world_size, slots, *batches)
     # With `balance`, any rank but the first may be left without records.
     return 0 if start.balance and working < view.world_size else working - 1
 

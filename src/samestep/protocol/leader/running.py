@@ -190,7 +190,7 @@ class Running:
                 return Matched(self._tally.step, state_check(self._tally, term.history))
             self._tally.checked &= not self._cover.owes_passes
             testing = term.directive.step == self._self_test_step and not term.stop_requested
-            testing &= not (term.history.checks.saved and self._tally.findings.unsaved)
+            testing = testing and proofs.restart_is_harmless(term.history, self._tally, slots)
             late = self._cover.following if self._cover.owes_passes else ()
             term.delivery.voted(self._tally, late)
             closed = close_step(
@@ -497,10 +497,12 @@ class Running:
         return self._directive_for(step)
 
     def _save_for_self_test(self, step: int) -> None:
-        """The restarted worker needs its data back. An edit may yet be refused, and saves none."""
+        """The restarted worker needs its data back. An edit saves none before its first commit."""
         term = self._term
-        if self._stopping.closes or step == term.history.limit or term.history.is_unproven:
+        if self._stopping.closes or step == term.history.limit:
             self._self_test_step = None
+        elif term.history.is_unproven:
+            self._self_test_step = step + 1
         else:
             term.checkpoint_schedule.begin(step, term.port.date(), essential=True)
 
@@ -571,6 +573,7 @@ class Running:
             keep_from=cover.keep_from,
             all_keep_from=cover.all_keep_from,
             hashes=self._hashes,
+            self_test=step == self._self_test_step,
             past=history.past,
             step_s=history.step_s,
             gap=history.suspects.gap if step == history.cursor else 0,

@@ -140,6 +140,8 @@ class Assignments:
             )
             step_s, gap = directive.step_s, directive.gap
             go = Go(self._runs, assignment, check, is_new, save=may_save, step_s=step_s, gap=gap)
+            if directive.self_test:
+                go = replace(go, self_test=True)
             if stands_in:
                 first = Slots(self._runs, slots, last=True)
                 go = replace(go, first=first, likely=slots[0] if slots else (0, 0))
