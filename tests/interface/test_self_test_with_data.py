@@ -102,7 +102,8 @@ def test_a_file_is_closed_before_the_one_that_it_writes_to(shell):
     write(shell, before=before, loop="logs[0].write(b'%d ' % n); logs[1].write(b'%d ' % n)")
     run(shell, "--until", 5, code=75)
     assert "self-test" in run(shell).err
-    assert len(paths := list(shell.folder.glob("rows*.gz"))) == 5
+    paths = list(shell.folder.glob("rows*.gz"))
+    assert len(paths) == 5
     for path in paths:
         with zipfile.ZipFile(path.with_suffix(".zip")) as archive:
             assert archive.read("rows") == gzip.decompress(path.read_bytes()) != b""

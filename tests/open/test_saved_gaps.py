@@ -1,15 +1,11 @@
 """Writes that no choice of the job's can put right, and refusals of correct reruns."""
 
-import shutil
-import tarfile
-
 import pytest
 
 from tests.interface.small_jobs import run, write
 from tests.interface.test_carried_data import edit
 from tests.interface.test_no_step_left import LOOP
 from tests.open.expected import expect, open_bug
-from tests.postmortem.test_released_runs import RELEASED
 
 pytestmark = pytest.mark.slow
 
@@ -57,16 +53,4 @@ def test_a_kill_is_survived_after_a_subprocess_has_rewritten_an_input(shell):
     job = shell.start("run", "--dir", "run", "--coordinators", 1, "--workers", 1, "train.py")
     if code := job.process.wait():
         assert code == 2 and "latest.txt has changed" in job.err
-    expect(code == 0)
-
-
-@open_bug("rebuilt-fork-of-old-job-refused")
-def test_a_fork_of_an_old_job_has_the_data_that_its_rerun_has_rebuilt(shell):
-    with tarfile.open(RELEASED / "32862d7-carrying.tar.xz") as archive:
-        archive.extractall(shell.folder, filter="data")
-    shutil.copy(RELEASED / (script := "collecting_job.py"), shell.folder)
-    shell.run("fork", "collecting", "--at", 3, "--dir", "fork", script)
-    job = shell.start("run", "--dir", "fork", "--coordinators", 1, script)
-    if code := job.process.wait():
-        assert code == 2 and "this fork begins without `totals`" in job.err
     expect(code == 0)

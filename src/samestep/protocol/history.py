@@ -450,7 +450,7 @@ class History:
                 self.finished, self.broke_at, self.trial = False, None, None
                 self.left_at, self._break_compared, self._break_final = None, False, False
                 self.collects |= entry.collects
-                self.checks.note_fork(entry.carried)
+                self.checks.note_fork(entry)
                 self.run_s = 0.0
 
     def names_of(self, step: int) -> tuple[str, ...]:
@@ -459,7 +459,9 @@ class History:
 
     def _take_rows_back(self, view: View) -> None:
         """What the callback has collected goes back with the rest of rank 0's carried data."""
-        if self.collects and view.survivor != 0 and not view.tested_rank:
+        checks = self.checks  # Version 0.5 did not note whether the callback collects.
+        may_collect = not view.start and checks.saved and checks.last and not checks.last.names_all
+        if (self.collects or may_collect) and view.survivor != 0 and not view.tested_rank:
             known = self.checkpoints.get(view.start)
             had = known.delivered if known and view.start else None
             if had is None and view.start == self.origin:

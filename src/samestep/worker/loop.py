@@ -127,9 +127,9 @@ class Loop:
             raise UsageError(
                 f"job.on_metrics takes a function of (step, metrics), not {callback!r:.80}"
             )
-        if self._begun or self.over or self.self_check.has_callback:
+        if self._begun or self.over or self.self_check.callback is not None:
             raise UsageError("call job.on_metrics once, before the loop")
-        self.self_check.has_callback = True
+        self.self_check.callback = callback
         self._session.deliver = Deliverer(self._session, self.self_check, callback).deliver
 
     def shard(self, sharded: Sharded) -> None:

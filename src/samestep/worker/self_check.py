@@ -5,16 +5,17 @@ from functools import cache, partial
 
 from msgspec.structs import replace
 
-from samestep.core.carried import READ
+from samestep.core.carried import ALL_STEPS, READ
 from samestep.core.entries import digest_of
 from samestep.core.errors import UsageError
 from samestep.core.keepers import FORESEEN, Keepers
 from samestep.core.messages.agents import Findings
 from samestep.state.digest import StateDigests, changed_names, period, survey
 from samestep.state.flips import is_one_flip_away
+from samestep.state.outside import older
 from samestep.state.outside.carried import Carried
 from samestep.state.outside.preamble import Preamble
-from samestep.state.outside.restoring import share_of
+from samestep.state.outside.restoring import VERSION, share_of
 from samestep.state.state import State
 from samestep.worker.function_digests import reached_by
 from samestep.worker.glance import Glance
@@ -50,8 +51,8 @@ class SelfCheck:
         self._lost: dict[str, int] = {}  # See `Findings`. It is reported until a step is committed.
         self._voted: set[str] = set()  # The data that this rank kept at its last check,
         self._told: set[str] = set()  # and at the last that was committed.
-        self.has_callback = False  # See `Findings`.
-        self.collects = False  # Likewise.
+        self.callback: object = None  # That of `job.on_metrics`.
+        self.collects = False  # See `Findings`.
         self.delivered = self._delivered_at_save = 0  # The step of the callback's next row.
         # Whether this step's function has begun, and whether the carried data was taken before it.
         self._has_run = self._is_taken = False
@@ -106,6 +107,11 @@ class SelfCheck:
             job=str(seen.job),
         )
         self._lost, self._rank = self._carried.lost, rank
+        is_older = self.callback is not None and not any(x and x[0] == VERSION for x in saved)
+        if is_older and rank == 0 and (share := share_of(saved, rank)):
+            words = {x.word for x in (*share.own, *share.common) if not x.is_quiet}
+            names = older.collected(reached_by(self.callback).codes, words)
+            self._lost = self._lost | dict.fromkeys(names, ALL_STEPS)
         if any(saved):
             self.require_unchanged("restoring the program's own data", "It runs generators again")
 
@@ -251,7 +257,7 @@ class SelfCheck:
             preamble=self._made,
             modes=modes,
             metrics=self._metrics,
-            has_callback=self.has_callback,
+            has_callback=self.callback is not None,
             layers=layers,
             lost=self._lost,
             saved=saved if now is not None or READ in saved else (),

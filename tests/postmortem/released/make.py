@@ -122,6 +122,11 @@ def carrying_runs(_):
     return names
 
 
+def delivered_run(_):
+    run("delivered", "--keep-every", "4", "--until", "9", "delivered_job.py", code=75)
+    return ["delivered"]
+
+
 def run_of_the_first_release(_):
     script = Path("torch_job.py").read_text().replace("import samestep", "import samestep.torch")
     Path("torch_job.py").write_text(script)  # That release did not import it on demand.
@@ -136,7 +141,7 @@ with tempfile.TemporaryDirectory(prefix="runs-") as scratch:
     found = {}
     lone = {"6cfad21-frozen": frozen_run, "1d03edf": run_of_the_first_release}
     lone |= {"d97963f-ended": ended_runs, "d97963f-versioned": versioned_run}
-    lone |= {"32862d7-carrying": carrying_runs}
+    lone |= {"32862d7-carrying": carrying_runs, "1c1192f-delivered": delivered_run}
     names = lone.get(RELEASE, runs_of_every_release)(found)
     if RELEASE not in (*lone, "6cfad21"):
         names += runs_since_1f57569(found)

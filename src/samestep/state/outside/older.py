@@ -7,6 +7,7 @@ no data, such as a list of tables, with only a name in the same list as the sink
 import ast
 import linecache
 from collections.abc import Collection, Iterator
+from types import CodeType
 
 from samestep.core.carried import OLDER, listed
 from samestep.state.outside.exempt import MAKERS_OF_SINKS
@@ -29,6 +30,12 @@ def lacking(waits: Waits, left: Collection[str], restored: Collection[str]) -> l
             listed([word]) for word in sorted(_out_of_step(tree, start[0]).intersection(restored))
         )
     return [OLDER + each for each in found]
+
+
+def collected(callback: Collection[CodeType], restored: Collection[str]) -> list[str]:
+    """What the code that `on_metrics` reaches may have filled, in whichever file that lies."""
+    words = {word for code in callback for word in (*code.co_names, *code.co_freevars)}
+    return [OLDER + listed([word]) for word in sorted(words.intersection(restored))]
 
 
 def _out_of_step(tree: ast.AST, line: int) -> set[str]:

@@ -1,0 +1,38 @@
+"""A fork rebuilds the carried data that the release of its parent did not save whole."""
+
+import shutil
+import tarfile
+
+import numpy as np
+import pytest
+
+from tests.postmortem.test_released_runs import RELEASED
+
+pytestmark = pytest.mark.slow
+
+
+def unpack(shell, name, script):
+    with tarfile.open(RELEASED / f"{name}.tar.xz") as archive:
+        archive.extractall(shell.folder, filter="data")
+    shutil.copy(RELEASED / script, shell.folder)
+    return script
+
+
+@pytest.mark.parametrize("at", [3, 5], ids=["between checkpoints", "at one"])
+def test_it_has_a_list_that_was_never_saved(shell, at):
+    script = unpack(shell, "32862d7-carrying", "collecting_job.py")
+    shell.run("fork", "collecting", "--at", at, "--dir", "fork", script)
+    shell.run("run", "--dir", "fork", "--coordinators", 1, script)
+    assert np.load(shell.folder / "totals.npy").tolist() == list(range(4, 49, 4))
+
+
+@pytest.mark.parametrize("is_upgraded", [False, True])
+def test_its_callback_collects_each_step_once(shell, is_upgraded):
+    script = unpack(shell, "1c1192f-delivered", "delivered_job.py")
+    if is_upgraded:
+        line = "run", "--dir", "delivered", "--workers", 2, "--trust"
+        assert "did not save of `rows`" in shell.run(*line, script, code=2).err
+        assert str(list(range(12))) in shell.run(*line, "--recover", "origin", script).out
+    shell.run("fork", "delivered", "--at", 4, "--dir", "fork", script)
+    done = shell.run("run", "--dir", "fork", "--coordinators", 1, script)
+    assert str(list(range(12))) in done.out
