@@ -12,6 +12,6 @@ The leader refuses such an `--until`. `samestep run` then rebuilds the step in a
 
 **Test.** `test_an_edit_whose_trace_is_gone_by_the_next_recorded_state_saves_nothing`. The wait of a stop or a periodic save has no test of its own.
 
-**Cost.** One more replay up to that step, and two more starts. Under `launch`, or without the earlier program and its input files, the command exits 2.
+**Cost.** One more replay up to that step, and two more starts. Under `launch` on several hosts, or without the earlier program and its input files, the command exits 2.
 
 **An attempt that failed.** A plain refusal also refused an edit that only adds logging, which the manual allows.

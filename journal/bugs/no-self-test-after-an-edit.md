@@ -1,11 +1,15 @@
-# A job with carried data has no self-test at its first resume after an edit
+# A job with carried data had no self-test at its first resume after an edit
 
-Open. **Found by** listing what the fix of [`self-test-skipped-with-carried-data`](self-test-skipped-with-carried-data.md) had left.
+**Found by** listing what the fix of [`self-test-skipped-with-carried-data`](self-test-skipped-with-carried-data.md) had left.
 
-**How it shows.** A program appends to a list and draws from libc's `rand`. After an edit of a printed word, its resume exits 0. Without the edit it exits 4.
+**How it showed.** A program appended to a list and drew from libc's `rand`. After an edit of a printed word, its resume exited 0. Without the edit it exited 4.
 
 **Cause.** Such a job's self-test needs a checkpoint first, which would replace the one with the earlier program's data while the edit may yet be refused.
 
-**Why it is open.** No fix was tried.
+**Fix.** The test moves to the next step, since the first commit accepts the edit.
 
-**Test.** An expected failure in `tests/open/test_hidden_counts.py`. It passes without the edit. `--recover lossy` has no test.
+**Test.** `test_after_an_edit_hidden_state_is_found_one_step_later`, in `tests/interface/test_self_test_with_data.py`.
+
+**Cost.** One checkpoint and one worker's start. One step is committed before the test.
+
+**What is left.** A job with carried data has no self-test under `--recover lossy`, which accepts that a restart loses data.

@@ -12,4 +12,4 @@
 
 **Test.** `test_the_restarted_rank_closes_its_files_before_its_successor_starts`, in `tests/interface/test_self_test_with_data.py`.
 
-**Cost.** A resume waits for that. Other native writers, such as Parquet's, are still not closed.
+**Cost.** A resume waits for that. A rank with another native writer [is not restarted](self-test-misses-frozen-files.md#three-more-kinds-of-file).

@@ -12,4 +12,16 @@
 
 **Cost.** None.
 
-**What is left.** Files are closed in an order that goes by their types. So a zip with a member that is open for writing stays unreadable, and a `BufferedWriter` around a gzip file loses its buffer. Each was seen once, and has no test.
+## Three more kinds of file
+
+**How they showed.** A zip with an open member and a Parquet file could not be read, and a `BufferedWriter` around a gzip file lost its buffer.
+
+**Cause.** Files were closed in an order that went by their types, and native writers not at all.
+
+**Fix.** A file is closed before those that it holds. No list can have every native writer, so the self-test stands back instead: with its vote, a rank says whether it writes to a file by a descriptor that none of Python's file objects has. If the tested rank or a later one does, none is restarted.
+
+**Tests.** `test_a_file_is_closed_before_the_one_that_it_writes_to` and `test_no_parquet_file_is_left_unfinished`.
+
+**Cost.** Such a resume has no self-test.
+
+**Not covered.** An ending that the program's own clean-up writes, such as the last bracket of a JSON list.

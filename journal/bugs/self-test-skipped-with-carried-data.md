@@ -13,6 +13,6 @@ Such a job goes back to a checkpoint at the loss of any keeper, so only a resume
 
 **Cost.** One checkpoint that a step waits for, and one worker's start, at each resume on several workers.
 
-**What is left.** The first resume after an edit has no such test. The edit may yet be refused, and its checkpoint would have replaced the one with the earlier program's data. Nor has a job under `--recover lossy`.
+**What is left.** A job under `--recover lossy` has no such test. After an edit it comes [one step later](no-self-test-after-an-edit.md).
 
 **A failed attempt** also tested jobs with unsaved data. The restarted rank could not get that back, so correct jobs exited 2. They are now left out.

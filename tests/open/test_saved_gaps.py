@@ -5,6 +5,7 @@ import pytest
 from tests.interface.small_jobs import run, write
 from tests.interface.test_carried_data import edit
 from tests.interface.test_no_step_left import LOOP
+from tests.launcher.test_until_before_an_edit import launch_back_with_other_arguments
 from tests.open.expected import expect, open_bug
 
 pytestmark = pytest.mark.slow
@@ -33,22 +34,17 @@ def test_an_export_above_the_skip_that_spares_an_existing_file_has_the_last_weig
 
 
 @open_bug("launch-refuses-until-before-an-edit")
-def test_a_launch_with_other_arguments_stops_at_any_earlier_step(shell):
-    write(shell, before="state['large'] = np.zeros(3 << 20)")
-    shell.environment["SAMESTEP_SECRET"], (host, port) = shell.secret, shell.address().split(":")
-    line = "launch", "--dir", "run", "--hosts", host, "--port", port, "--workers", 1
-    line += "--coordinators", 1  # Only that one port is reserved.
-    shell.run(*line, "--until", 6, "train.py", code=75)
-    second = shell.start(*line, "--until", 3, "train.py", "another argument")
-    if (code := second.process.wait()) != 75:
-        assert code == 2 and "the ledger has no state of step 3" in second.err
+def test_a_launch_on_two_hosts_with_other_arguments_stops_at_any_earlier_step(shell):
+    first = launch_back_with_other_arguments(shell, hosts=2)
+    if (code := first.process.returncode) != 75:
+        assert code == 2 and "the ledger has no state of step 3" in first.err
     expect(code == 75)
 
 
 @open_bug("own-export-taken-for-edit-rest")
-def test_a_kill_is_survived_after_a_subprocess_has_rewritten_an_input(shell):
+def test_a_kill_is_survived_after_a_subprocess_has_rewritten_an_input_read_by_descriptor(shell):
     loop = "n == 3 and os.system('echo 3 > latest.txt'); n == 6 and die_once()"
-    write(shell, before="open('latest.txt').read()", loop=loop)
+    write(shell, before="os.open('latest.txt', os.O_RDONLY)", loop=loop)
     (shell.folder / "latest.txt").write_text("none")
     job = shell.start("run", "--dir", "run", "--coordinators", 1, "--workers", 1, "train.py")
     if code := job.process.wait():

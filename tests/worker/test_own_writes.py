@@ -42,3 +42,25 @@ def test_what_torch_saves_from_c_stops_nothing(shell, first):
     script = shell.folder / "train.py"
     script.write_text(first + script.read_text())
     assert result(run(shell, workers=1)) == 12
+
+
+def rewritten_by_a_tool(shell, read):
+    loop = """
+        state["w"] += rate
+        if (n, job.rank) == (3, 0): os.system("echo 5 > rate.txt")
+        if n in (6, 9): die_once(f"died at {n}")
+    """
+    write(shell, before=f"rate = int({read})", loop=loop, after="print(*open('rate.txt'))")
+    (shell.folder / "rate.txt").write_text("1")
+
+
+@pytest.mark.parametrize("workers", [1, 2])
+def test_a_new_worker_reads_an_input_as_it_was_before_a_tool_of_a_pass_rewrote_it(shell, workers):
+    rewritten_by_a_tool(shell, "open('rate.txt').read()")
+    done = run(shell, workers=workers)
+    assert result(done) == 24 and "] 5" in done.out
+
+
+def test_one_that_also_reads_it_as_it_is_now_is_refused(shell):
+    rewritten_by_a_tool(shell, "open('rate.txt').read() and os.read(os.open('rate.txt', 0), 9)")
+    assert "rate.txt has changed" in run(shell, workers=1, code=2).err

@@ -1,5 +1,6 @@
 """`samestep launch`: the same command on every machine of a cluster."""
 
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
@@ -7,6 +8,7 @@ from typer import Context, Option
 
 from samestep.cli.agent_options import takes_agent_options
 from samestep.cli.options import SecretFile
+from samestep.cli.run import vouching_for_until
 from samestep.core.errors import UsageError
 from samestep.launcher.cluster import run_one_machine
 from samestep.launcher.hosts import expand, own_place
@@ -64,17 +66,19 @@ def launch(
         raise UsageError("with --hosts, --coordinators is their number: 1, 3 or 5")
     names = expand(hosts)
     place = own_place(names, host)
-    end = run_one_machine(
-        options,
-        folder,
-        names,
-        place,
+    serve = partial(
+        run_one_machine,
+        folder=folder,
+        names=names,
+        place=place,
         spares=spares,
         coordinators=int(coordinators),
         port=port,
         secret_file=secret_file,
         job_name=job_name,
     )
+    # Other hosts could not tell how long to wait for that rerun, or whether it has failed.
+    end = serve(options) if len(names) > 1 else vouching_for_until(serve, options, folder)
     # The first machine reports how the job ended. Any other reports only what its agent has not.
     if place == 0 or end.status is None or end.is_untold:
         end.report()

@@ -1,5 +1,6 @@
 """`samestep run`: run a whole job, with all its coordinators and agents, on this machine."""
 
+from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
 from typing import Annotated
@@ -32,9 +33,7 @@ def run(
     options.refuse_beside_pool(spares=spares or None)
     layout = folder, options.machines(machines), spares, coordinators
     try:
-        end = run_job(options, *layout)
-        if end.reason.startswith(UNRECORDED) and (state := _until_state(options, folder)):
-            end = run_job(replace(options, until_state=state), *layout)
+        end = vouching_for_until(lambda given: run_job(given, *layout), options, folder)
     except (SamestepError, OSError) as error:
         if options.caller is None:
             raise
@@ -42,6 +41,16 @@ def run(
     if options.caller is not None:
         tell_caller(options.caller, end.code, end.reason)
     end.exit()
+
+
+def vouching_for_until(
+    run_with: Callable[[AgentOptions], RunResult], options: AgentOptions, folder: Path
+) -> RunResult:
+    """If only the job's earlier program can show the state of `--until`, has it do so."""
+    end = run_with(options)
+    if end.reason.startswith(UNRECORDED) and (state := _until_state(options, folder)):
+        return run_with(replace(options, until_state=state))
+    return end
 
 
 def _until_state(options: AgentOptions, folder: Path) -> int | None:

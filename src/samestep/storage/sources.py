@@ -55,6 +55,7 @@ class Sources:
         self.earlier: dict[
             str, bytes
         ] = {}  # What a rerun is to read from inputs that have changed.
+        self.rewritten: dict[str, bytes] = {}  # Likewise for those that changed while a tool ran.
         self.log, self._offset = log, 0
         self._run: dict[str, bytes] = {}
         self._paths: dict[tuple[str, str], list[str]] = {}
@@ -97,6 +98,10 @@ class Sources:
 
     def note_earlier(self, path: str, content: bytes) -> None:
         self._add("earlier", "", path, content.decode("latin-1"))
+
+    def note_rewritten(self, path: str, content: bytes) -> None:
+        if path not in self.rewritten:
+            self._add("rewritten", "", path, content.decode("latin-1"))
 
     def first_input(self, path: str, how: str, digest: int) -> int:
         self.catch_up()
@@ -142,6 +147,8 @@ class Sources:
             self.forked.setdefault(module, value)
         elif kind == "earlier":
             self.earlier.setdefault(path, value.encode("latin-1"))
+        elif kind == "rewritten":
+            self.rewritten.setdefault(path, value.encode("latin-1"))
         elif kind == "input":
             self.inputs.setdefault(path, {}).setdefault(module, value)
         else:

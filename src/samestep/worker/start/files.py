@@ -3,15 +3,18 @@
 A module is copied at the launch, or else when it is first imported, and all workers run that copy.
 But a file that the program itself has written is meant to be read as it is. Other files that are
 read before `join`, such as settings, cannot be given from a copy, so an edit of one is refused.
+But a text that changed while the program's subprocess ran is given as it was, where that can be.
 This module imports only the standard library. See journal/one-program.md.
 """
 
+import io
 import os
 import re
 import sys
 from collections import Counter, deque
+from collections.abc import Callable
 from contextlib import suppress
-from itertools import islice
+from itertools import chain, islice
 from math import inf
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -63,7 +66,10 @@ class Files:
         self._counts = Counter[str]()  # Of the inputs, by their kind.
         self._unnamed: dict[str, _Input] = {}
         self._written_inputs: tuple[int, tuple[str, ...]] = 0, ()  # As of so many written files.
-        self._tools, self._pid = Tools(), 0
+        self._tools, self._pid = Tools(self._keep_for_successors), 0
+        self._first_texts: dict[str, bytes] = {}  # Of the inputs, as this launch first read them.
+        self._served: set[str] = set()  # The inputs that were read from `Sources.rewritten`.
+        self._stop_serving: Callable[[], None] = lambda: None
         self._spelled: dict[bytes, bool] = {}
         self._native_reads: Sources | None = None  # From the program's beginning until `join`.
         self._unfinished, self._made = deque[int](maxlen=_MOST_UNFINISHED), 0
@@ -89,8 +95,11 @@ class Files:
             if event in ("open", "os.rename") and not isinstance(arguments[0], int):
                 opens.ignore_next()
 
+        self._sources.catch_up()
         if self._sources.earlier:
-            earlier_inputs.serve(self._sources)
+            earlier_inputs.serve(self._earlier_content)
+        elif self._sources.rewritten:
+            self._stop_serving = earlier_inputs.serve(self._earlier_content)
         self._native_reads = Sources(new_log())
         opens.listen(read_log=self._native_reads.log, write_log=self._sources.log)
         audit.listen(_EVENTS, hook)
@@ -107,6 +116,11 @@ class Files:
             if sources.was_run(path) or path not in sources.written:
                 found |= self._digested(module, path, sources.copy(module, path))
         self._note_native_reads()
+        self._stop_serving()
+        for path in sorted(self._served):  # One that was also read as it is now stays an edit.
+            if (name := self._name(path)) not in self._input_paths:
+                digest = _digest(self._first_texts[path])
+                self._add_input(name, _Input(digest, digest, _paths_to(path), False))
         if self._unnamed:
             self._add_input(*_as_one(self._unnamed))
         self._has_joined, self._pid = True, os.getpid()
@@ -157,6 +171,20 @@ class Files:
     def reached_sources(self) -> list[bytes]:
         return [self._sources.copy(*each) for each in self._reached([]).items()]
 
+    def _keep_for_successors(self, path: str) -> None:
+        if path in self._first_texts:
+            self._sources.note_rewritten(path, self._first_texts[path])
+
+    def _earlier_content(self, path: str) -> bytes | None:
+        sources = self._sources
+        if path in sources.written:
+            return None
+        if self._has_joined or path not in sources.rewritten:
+            return sources.earlier.get(path)
+        self._counts["text"] += path not in self._served
+        self._served.add(path)
+        return self._first_texts.setdefault(path, sources.rewritten[path])
+
     def _may_be_a_tools(self, path: str) -> bool:
         """Whether it changed as the first workers started, after they had run another program."""
         times = self._sources.times
@@ -192,7 +220,8 @@ class Files:
             if is_own_file(_caller()):
                 if self._has_joined:
                     copied = list(self._sources.copies)
-                    self._tools.one_starts(x for x in copied if not self._sources.was_run(x))
+                    modules = (x for x in copied if not self._sources.was_run(x))
+                    self._tools.one_starts(chain(modules, self._first_texts))
                 self._sources.note_time("spawn")
             return
         if isinstance(file := arguments[event == "os.rename"], int):
@@ -268,16 +297,16 @@ class Files:
         size = (status := os.stat(path)).st_size
         is_named = self._counts[kind := "text" if _is_text(path) else "other"] < _MOST_NAMED
         is_read = size <= (_LARGEST_READ if is_named else _LARGEST_UNNAMED)
-        content = Path(path).read_bytes() if is_read else b"%r" % ((size, status.st_mtime),)
-        if size and as_of not in (None, status.st_mtime_ns):  # What the program read is gone.
+        content = _as_it_is(path) if is_read else b"%r" % ((size, status.st_mtime),)
+        if is_gone := size and as_of not in (None, status.st_mtime_ns):  # What the program read.
             content = b"%r" % as_of
         how = "content" if is_read else "time"
         first = self._sources.first_input(path, how, digest := _digest(content))
-        spellings = {path, os.path.realpath(path)}
-        folders = {f"{folder}/" for each in spellings for folder in Path(each).parents}
+        if is_named and kind == "text" and digest == first and not is_gone:
+            self._first_texts[path] = content
         if self._may_be_a_tools(path) or opens.identity(path) in self._sources.made:
             self._sources.note_written(path)
-        found = _Input(digest, first, spellings | folders, self._is_altered(path))
+        found = _Input(digest, first, _paths_to(path), self._is_altered(path))
         is_edited = first != digest and not found.paths & self._sources.written
         self._counts.update([kind, *["edited"] * is_edited])
         if not is_named:
@@ -317,6 +346,16 @@ def _as_one(inputs: dict[str, _Input]) -> tuple[str, _Input]:
     first = _digest(repr([each.first for each in found]).encode())
     paths = set[str]().union(*(each.paths for each in found))
     return name, _Input(digest, first, paths, any(each.is_altered for each in found))
+
+
+def _as_it_is(path: str) -> bytes:
+    with io.FileIO(path) as file:  # `open` may give an earlier version.
+        return file.readall()
+
+
+def _paths_to(path: str) -> set[str]:
+    spellings = {path, os.path.realpath(path)}
+    return spellings | {f"{folder}/" for each in spellings for folder in Path(each).parents}
 
 
 def _is_text(path: str) -> bool:

@@ -1,17 +1,17 @@
-"""The other programs that a worker runs after `join`, and the modules that they may have written.
+"""The other programs that a worker runs after `join`, and the files that they may have written.
 
 No hook sees what another program writes. So any file that changes while one runs is suspected.
 This module imports only the standard library.
 """
 
 import os
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 
 
 class Tools:
-    def __init__(self) -> None:
-        self.have_run = False
+    def __init__(self, on_suspect: Callable[[str], None]) -> None:
+        self.have_run, self._on_suspect = False, on_suspect
         self._suspects: set[str] = set()
         self._times: dict[str, float] = {}  # As of the start of the first tool that may be running.
         self._bystanders: set[int] = set()  # The processes that were there before it.
@@ -29,7 +29,9 @@ class Tools:
             self.have_ended()
 
     def have_ended(self) -> None:
-        self._suspects.update(filter(self.may_have_written, list(self._times)))
+        for path in filter(self.may_have_written, list(self._times)):
+            self._suspects.add(path)
+            self._on_suspect(path)
         self._times = {}
 
     def may_have_written(self, path: str) -> bool:
