@@ -50,3 +50,19 @@ def test_a_kill_is_survived_after_a_subprocess_has_rewritten_an_input_read_by_de
     if code := job.process.wait():
         assert code == 2 and "latest.txt has changed" in job.err
     expect(code == 0)
+
+
+@open_bug("fork-takes-own-mistake-for-a-glitch")
+def test_a_fork_whose_last_update_came_out_otherwise_is_refused(shell):
+    before = """
+        state["large"], rate = np.zeros(3 << 20), int(os.environ.get("RATE", 0))
+        gradient = lambda part: {"g": state["w"] + 1}
+    """
+    write(shell, before=before, loop="state['w'] += rate * (n >= 9)")
+    shell.environment["RATE"] = "1"
+    run(shell, workers=1)
+    del shell.environment["RATE"]
+    fork = shell.start("fork", "run", "--at", 10, "--dir", "fork")
+    code = fork.process.wait()
+    assert code in (0, 4) and "step 10: the replay gave other bits" in fork.err
+    expect(code == 4)
