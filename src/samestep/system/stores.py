@@ -25,6 +25,8 @@ _LASTING = {
 }
 _RIGHTS = {"ls": "list", "pipe_file": "write", "rm_file": "delete"}
 _REQUEST_BYTES = 32 << 20
+_S3 = "s3", "s3a"
+_WRITE_S, _LEAST_BYTES_PER_S = 60.0, 16 << 10
 _clients: dict[tuple[str, int], Any] = {}  # A fork must not close its parent's connections.
 
 
@@ -69,7 +71,10 @@ class Url:
 
     def write(self, content: bytes | memoryview, *, exclusive: bool = False) -> None:
         """With `exclusive`, raises FileExistsError rather than replace an object."""
-        self._call("pipe_file", bytes(content), mode="create" if exclusive else "overwrite")
+        options: dict[str, object] = {"mode": "create" if exclusive else "overwrite"}
+        if self.text.partition("://")[0] in _S3:  # Its time-out runs only once all is sent.
+            options["timeout"] = _WRITE_S + memoryview(content).nbytes / _LEAST_BYTES_PER_S
+        self._call("pipe_file", bytes(content), **options)
 
     def unlink(self, missing_ok: bool = False) -> None:
         try:
@@ -158,9 +163,15 @@ def _new_client(scheme: str) -> Any:
         import fsspec
 
         # Other machines write there, so no listing is kept.
-        return fsspec.filesystem(scheme, use_listings_cache=False, skip_instance_cache=True)
+        client = fsspec.filesystem(scheme, use_listings_cache=False, skip_instance_cache=True)
     except (ImportError, ValueError) as error:
         raise UsageError(
             f"cannot use {scheme}:// URLs: {error}. They need fsspec and the store's own package, "
             "such as s3fs, which samestep's `s3` extra installs"
         ) from None
+    if scheme in _S3:
+        # `Url._call` retries. Three nested layers of five tries would hold one call for half an
+        # hour. A second try is left, since one silent connection uses up all of our patience.
+        client.retries = 2
+        client.config_kwargs = {"retries": {"total_max_attempts": 1}} | client.config_kwargs
+    return client
