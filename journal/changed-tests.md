@@ -546,14 +546,14 @@ This is an independent reading of the tests and the code at 17b6e1f4. No test wa
 
 | Easing | Verdict | What would mend it |
 | --- | --- | --- |
-| E1. `test_a_stop_that_meets_a_resume_stops_the_new_run` | **Still eased.** The old test was wrong, since the manual lets a late host wait. But the excuse rests on the host's own message, and `leaderless` can print that without asking whether the host had started | Excuse a host only if its agent never started in this launch. Or hold the stop until all three have been heard, in a second case that needs 75 from each |
+| E1. `test_a_stop_that_meets_a_resume_stops_the_new_run` | **Strict again.** The old test was wrong, since the manual lets a late host wait. A host is now excused only if its agent left no log in this launch. A host that has started no longer says that it waits | |
 | E2. The rule `kept` | **Strict again.** `check_kept` goes by steps. `check_copies` is new, and fails if a kept step drops below three disks with no fault. [The product was mended](bugs/saving-again-deletes-sound-copies.md) | |
 | E3. `test_kills_a_lost_machine_and_a_resize_change_no_bit` | **The old test was wrong, and the new one is as strict.** The manual promises a replay for a lone survivor. The workers' own record decides whether there is one. Then exactly that replay is required, and otherwise none | |
-| E4. Notices to a pool with its own coordinators | **Still eased.** `--only notices` has one coordinator apart. With its time-out of 600 s it also uses only `drain`, and never SIGTERM. Only runs by hand meet the rest | A case with own coordinators, and one with SIGTERM. Its last resume needs a short time-out, since a new set forms only after three |
-| E4. An audited job's retry of one slot | **Still eased.** `set_apart` takes any call with one slot and no result for an audit | Record whether the call is an audit, and excuse only those |
-| E4. `not lost` after a storm | **Still eased.** `settle` excuses any storm on two machines, with or without seats, until the pool has settled | Excuse it only if a new set was formed, as the shared folder's marks show, and the storm struck a majority of the seats |
+| E4. Notices to a pool with its own coordinators | **Strict for `drain`,** in `test_a_notice_costs_a_pool_with_its_own_coordinators_no_retry`. SIGTERM gives 30 s, so whether it costs a retry depends on the host's speed, and only runs by hand ask that | |
+| E4. An audited job's retry of one slot | **Strict again.** The record says whether a call is an audit, and only those are excused | |
+| E4. `not lost` after a storm | **Strict again.** A storm on two machines is excused only if the shared folder shows that a new set was formed | |
 | E5. The waits for a spare's copy | **Still eased, and the gap is the product's.** The manual says that the code is copied at the launch. `Program` copies it only once the template runs, which can be after `status` lists the agent | Copy before the agent is first heard. Then delete both calls of `await_copies` |
 | E6. `test_a_body_that_fails_without_a_part_makes_the_job_wait_instead` | **The old test was wrong for its subject, a follower, and no assertion has changed. But the case that it met is untested.** `LocalWorkers.died` sets `needs_parts` only for a worker that follows or enters. If a slow machine gets no slots, the same failure counts as a crash | A test that gives a contributor no slots. For it to pass, that failure must make the leader keep a slot for each worker |
-| E7. `test_a_stop_that_meets_a_late_rank_saves_the_step_before_too` | **Still loose.** The signal races with sleeps, and nothing asserts that a rank was late | Hold the ranks on files until the stop has been taken, and require the view in which "the others cover" |
+| E7. `test_a_stop_that_meets_a_late_rank_saves_the_step_before_too` | **Strict again.** Files hold the ranks until the leader has the stop, and the late one until the others cover for it. The stop is now a request, since a signal has no answer | |
 | E7. `test_a_seed_that_once_failed` | **Still loose.** It asserts nothing of what a seed meets, so a change of messages makes it any other run | For each seed, require the event behind its failure, as the test of seed 1152 of `moves` does. Or plant its bug |
-| E7. Forks with no checkpoint of step 0 | **The change was right, but a case went with it.** `inherit` gives that checkpoint to every fork with a state. `test_a_run_resumes[fork]` has old forks that lack its file, but no faults | Let the seed decide whether `inherit` leaves it out |
+| E7. Forks with no checkpoint of step 0 | **Strict again.** A third of the simulated forks lack it | |

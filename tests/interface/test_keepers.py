@@ -155,6 +155,35 @@ def test_timings_do_not_hold_up_a_shrink(shell):
     assert result(run(shell, workers=2)) == 12
 
 
+METER = """
+    class Meter:
+        def __init__(self, name): self.name, self.sum = name, 0.0
+        def update(self, value): self.sum += value
+    rows = []
+"""
+
+
+@pytest.mark.parametrize(
+    "loop",
+    [
+        "rows.append({'n': n, 'seconds': time.time() - 5})",
+        "rows.append({'n': n})\nif n % 4 == 0: took = Meter('Time')\ntook.update(time.time())",
+    ],
+)
+def test_timings_in_rows_or_in_an_epochs_meter_hold_up_no_resize(shell, loop):
+    write(shell, before=METER, loop=loop, after="print([row['n'] for row in rows])")
+    for until, workers in (3, 2), (6, 3):
+        run(shell, "--until", until, workers=workers, code=75)
+    assert f"{WHOLE}" in run(shell, workers=1).out
+
+
+def test_a_ranks_own_number_beside_a_timing_does(shell):
+    loop = "rows.append({'own': job.rank / 2, 'seconds': time.time()})"
+    write(shell, before="rows = []", loop=loop, after="print(rows)")
+    run(shell, "--until", 6, code=75)
+    assert "would lose what rank 1 has in `rows" in run(shell, workers=1, code=2).err
+
+
 def test_nor_do_the_settings_of_a_librarys_object(shell):
     pytest.importorskip("tokenizers")
     before = """

@@ -9,7 +9,7 @@ from contextlib import closing
 import pytest
 
 from samestep.client import Client, Target
-from samestep.core.messages.agents import ResizeRequest
+from samestep.core.messages.agents import ResizeRequest, StopRequest
 from samestep.storage.run_files import RunFiles
 from samestep.transport.access import read_secret
 from tests.interface import small_jobs
@@ -150,16 +150,21 @@ def test_a_resize_that_comes_too_late_is_refused_and_forgotten(shell):
 def test_a_stop_that_meets_a_late_rank_saves_the_step_before_too(shell):
     loop = """
         if n == 30:
-            once("now")
-            time.sleep(1.5 + 3 * job.rank)
+            once(f"held-{job.rank}")
+            while not os.path.exists(f"go-{job.rank}"): time.sleep(0.01)
     """
     before = 'gradient = lambda part: time.sleep(0.03) or {"g": np.ones(2)}'
     small_jobs.write(shell, before=before, loop=loop, steps=6000)
     script = shell.folder / "train.py"
     script.write_text(script.read_text().replace("slots=4", "slots=4, balance=True"))
     job = shell.start("run", "--dir", "run", "--machines", 2, "train.py")
-    shell.until((shell.folder / "now").exists)
-    job.signal(signal.SIGTERM)
+    shell.until(lambda: len(list(shell.folder.glob("held-*"))) == 2)
+    files = RunFiles(shell.folder / "run")
+    target = Target(None, tuple(files.note().coordinators), read_secret(files.path / "secret"))
+    assert target.request(StopRequest(), 120)
+    (shell.folder / "go-0").touch()
+    shell.until(lambda: "the others cover for 127." in files.history().view.reason)
+    (shell.folder / "go-1").touch()
     job.ends_with(75)
     stopped = small_jobs.status(shell)
     assert stopped["committed_steps"] - 1 in stopped["checkpoints"]

@@ -65,6 +65,8 @@ def test_a_stop_that_meets_a_resume_stops_the_new_run(shell):
     first.ends_with(75)
     addresses = ",".join(first.target.addresses)
     stop = shell.start("stop", "--coordinators", addresses, "--timeout", 120, "--json")
+    for log in shell.folder.glob("?/logs/agent*.log"):
+        log.unlink()
     resumed = Hosts(shell, "abc", *shell.endless)
     earlier = RunFiles(shell.folder / "a").history().last_halt
     assert stop.ends_with(0).json["last_halt"]["time"] > earlier.time
@@ -75,6 +77,8 @@ def test_a_stop_that_meets_a_resume_stops_the_new_run(shell):
     shell.until(lambda: all(each.process.poll() is not None for each in in_the_run()))
     assert {each.process.returncode for each in in_the_run()} == {75}
     assert {each.process.poll() for each in resumed.commands} <= {None, 75}
+    for letter, each in zip("abc", resumed.commands, strict=True):
+        assert each in in_the_run() or not list(shell.folder.glob(f"{letter}/logs/agent*.log"))
     if in_the_run() != resumed.commands:
         resumed.kill()
 

@@ -19,7 +19,7 @@ def set_apart(files):
                 entered = event
             elif isinstance(event, Began):
                 latest = id(event)
-                if len(event.held) == 1 and not event.replayed:
+                if event.is_audit and len(event.held) == 1 and not event.replayed:
                     found[latest] = entered, event
             elif isinstance(event, Got | Normed | Updated | Returning):
                 found.pop(latest, None)

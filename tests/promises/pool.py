@@ -41,6 +41,7 @@ def parse_arguments():
     parser.add_argument("--unseeded", action="store_true", help="later workers build other weights")
     parser.add_argument("--audit", type=float, help="the job's own option")
     parser.add_argument("--faulty", action="store_true", help="with `--audit 1`: a machine errs")
+    parser.add_argument("--own", action="store_true", help="it has its own coordinators")
     parser.add_argument("--plant", choices=PLANTS, help="a fault that the check must notice")
     parser.add_argument(
         "--only",
@@ -62,6 +63,7 @@ def draw(args, rng):
     timeout = 600 if args.only == "notices" else 4
     # One coordinator, apart, is never deposed for being slow.
     apart = 1 if args.only == "notices" else 3 * apart
+    apart *= not args.own
     options = ["--deadline", max(timeout, 15), "--machine-timeout", timeout]
     options += ["--checkpoint-every", rng.choice([0.3, 2, 10]), "--keep-every", KEEP_EVERY]
     options += ["--recover", "lossy"] * (args.plant == "no-keepers")
@@ -121,6 +123,8 @@ def finish(pool, churn):
     status = subprocess.check_output([*SAMESTEP, "status", "--json", *where])
     steps = json.loads(status)["committed_steps"] + 2
     pool.program += ["--steps", steps]
+    if not pool.coordinators:  # A new set forms only after three time-outs.
+        pool.options[pool.options.index("--machine-timeout") + 1] = 4
     pool.must("resume", *(pool.target if pool.coordinators else ["--checkpoint-dir", pool.shared]))
     for machine in (last := pool.machines[: pool.least]):
         shutil.rmtree(machine.folder, ignore_errors=True)

@@ -35,6 +35,7 @@ class Churn:
         self._old = {machine: [] for machine in pool.machines}
         self._struck, self._since = set(), None  # Hosts, and since when, until the pool settles.
         self._seats, self._replacing = [], None
+        self._sets = set()  # Those of its own coordinators that the pool had formed by then.
 
     def note(self, kind, detail):
         self._record(Fault(kind, str(detail)))
@@ -78,7 +79,8 @@ class Churn:
                 raise Broken(f"replace-coordinator exited {code}")
             self._replacing = None
             pool.list_coordinators()
-        if self._since and not pool.coordinators and len(self._struck) > 1:
+        sets, self._sets = self._sets, set(pool.shared.glob("history/set*.formed"))
+        if self._since and self._sets - sets and len(self._struck) > 1:
             self._record(Spell("no majority", self._since, len(pool.live)))
         self._struck, self._since = set(), None
 

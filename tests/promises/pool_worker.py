@@ -95,7 +95,8 @@ def body(step):
             for name, values in model.dense(windows, spec.scale).items():
                 part.contribute(name, values)
     place = step.slots, step.rank, step.world_size, slots
-    record(records.Began(step.number, step.epoch, *place, step.replayed, seen))
+    is_audit = records.is_audit(step)
+    record(records.Began(step.number, step.epoch, *place, step.replayed, seen, is_audit))
     total, sums = int(step.result("ids")), {}
     if spec.copies:
         if step.number % 3:

@@ -51,6 +51,12 @@ class Began(Event):
     held: list[int]
     replayed: bool
     state: str
+    is_audit: bool = False
+
+
+def is_audit(step):
+    """A program is not told that, so this looks inside."""
+    return type(step._run).__name__ == "Repeat"
 
 
 class Entered(Event):

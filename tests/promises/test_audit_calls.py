@@ -11,7 +11,7 @@ from .workload import Spec
 SPEC = Spec(1, 4, 100_000, audited=True)
 STEPS = list(reference.run(SPEC, [4]))
 OWN = Began(0, 0, 4, 0, 2, [0, 1], False, STEPS[0].state_before)
-REPEAT = replace(OWN, rank=1, held=[2])
+REPEAT = replace(OWN, rank=1, held=[2], is_audit=True)
 
 
 def history_of(*events, spec=SPEC):
@@ -28,7 +28,12 @@ def test_a_repeat_is_set_apart_but_must_begin_with_the_right_state():
 
 @pytest.mark.parametrize(
     "call",
-    [[REPEAT, Got(0, "g", "0")], [replace(REPEAT, held=[2, 3])], [replace(REPEAT, replayed=True)]],
+    [
+        [REPEAT, Got(0, "g", "0")],
+        [replace(REPEAT, held=[2, 3])],
+        [replace(REPEAT, replayed=True)],
+        [replace(REPEAT, is_audit=False)],
+    ],
 )
 def test_no_other_call_counts_as_an_audit(call):
     history = history_of(*call)

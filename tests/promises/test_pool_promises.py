@@ -53,6 +53,10 @@ def without(files, is_dropped):
     return {who: [e for e in events if not is_dropped(e)] for who, events in files.items()}
 
 
+def test_a_notice_costs_a_pool_with_its_own_coordinators_no_retry():
+    keeps_every_promise("--seed", 2, "--only", "notices", "--own", "--seconds", 1)
+
+
 def test_a_notice_costs_no_retry_and_a_falsified_record_is_noticed(tmp_path):
     keeps_every_promise("--seed", 2, "--only", "notices", "--seconds", 1, "--dir", tmp_path / "run")
     files = records.load(tmp_path / "run/records")

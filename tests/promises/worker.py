@@ -60,6 +60,7 @@ class Program:
                 held,
                 step.replayed,
                 fingerprint(self.state),
+                records.is_audit(step),
             )
         )
         mine = {

@@ -38,17 +38,21 @@ def unbroken(*, balance=False, has_callback=False, **settings):
     return job
 
 
-def inherit(parent, at, job):
-    """Gives the new job the ledger and the files that `fork` would write."""
+def inherit(parent, at, job, *, has_first=True):
+    """Gives the new job the ledger and the files that `fork` would write.
+
+    A fork of 0.4.0 has no checkpoint of step 0.
+    """
     ledger, state = LedgerReader.decode(parent.ledger.reported), parent.referee.state_at(at)
     last = {at - 1: rows_of(ledger.entries)[at - 1]} if parent.habits.has_callback else {}
     history = [*shared_entries(ledger.before(at)), Fork("parent", at, (), 1.0, metrics=last)]
     job.ids = parent.ids
     if not job.start.settings.stateless:
         first = parent.referee.state_at(0)
-        history.insert(-1, Checkpoint(0, checksum(first), 1.0, ledger.state(0)))
+        if has_first:
+            history.insert(-1, Checkpoint(0, checksum(first), 1.0, ledger.state(0)))
         history.append(Checkpoint(at, checksum(state), 1.0, ledger.state(at)))
-        for step, each in (0, first), (at, state):
+        for step, each in [(0, first)] * has_first + [(at, state)]:
             job.referee.saved.add((step, checksum(each)))
             for home in job.homes.values():
                 home.files[step, checksum(each)] = each.view("uint8").copy()
@@ -79,6 +83,7 @@ def simulate(world, *, has_callback=False):
         **settings,
     )
     least = None if settings["slots"] else machines  # That allows another size than the parent's.
+    has_first = (at + machines) % 3 > 0  # A draw would change what every other seed meets.
     with shrunk(random):
         job = Job(
             world,
@@ -87,7 +92,7 @@ def simulate(world, *, has_callback=False):
             policy=Policy(machines, least, deadline_s=0.6, machine_timeout_s=1.0),
             steps=limit,
             compute_s=random.choice([0.002, 0.05]),
-            prepare=partial(inherit, parent, at),
+            prepare=partial(inherit, parent, at, has_first=has_first),
             **settings,
         )
         job.start = replace(job.start, balance=balance)

@@ -146,6 +146,11 @@ log = Log()
 HARMLESS = {
     "printing": ("import sys", "print(f'{n}'.strip()); sys.stdout.flush()"),
     "logging": ("import logging; log = logging.getLogger('a')", "log.info(n); logging.debug(n)"),
+    "accelerate's logger": (
+        "from accelerate import PartialState, logging\n"
+        "PartialState(cpu=True); log = logging.get_logger('a')",
+        "log.info(n)",
+    ),
     "a file": ("import json", "with open('f', 'w') as f: json.dump(n, f); f.write('')"),
     "folders": (
         "import os, shutil; top = pathlib.Path('a')",
@@ -166,7 +171,7 @@ HARMLESS = {
 
 @pytest.mark.parametrize("case", HARMLESS)
 def test_output_and_arithmetic_behind_carried_data_resume(program, case):
-    for library in ("torch", "tensorboard"):
+    for library in ("torch", "tensorboard", "accelerate"):
         if library in case:
             pytest.importorskip(library)
     before, call = HARMLESS[case]

@@ -60,6 +60,8 @@ def test_arithmetic_on_readings_is_a_timing(case):
         ("x = Log()", "x.update(loss, dt)", "x.rows"),
         (LOG.format("(took, step.number)"), "x.update(dt)", "x.rows"),
         (LOG.format("self.trainer.loss"), "x.update(dt)", "x.rows"),
+        ("x = None", "x = Meter(loss); x.update(dt)", "x.sum"),
+        ("class Row:\n def __init__(self): self.a = loss", "x = Row(); x.update(dt)"),
         ("x = Log()", "x.update(dt); x.best = loss", "x.best"),
         ("x = Log()", "x.update(dt); x.step()", "x.count"),
         ("x = Trainer()", "x.spent += dt; x.log(dt)", "x.losses"),
@@ -78,6 +80,17 @@ def test_arithmetic_on_readings_is_a_timing(case):
 )
 def test_data_that_holds_anything_else_is_not(case):
     assert not has(*case)
+
+
+@pytest.mark.parametrize(
+    ("line", "keys"),
+    [
+        ("x = {'a': loss, 'b': dt}; y = dict(c=dt, d=1); z['e'] = dt", {"b", "c", "e"}),
+        ("x = {'a': dt, 'b': dt, 'c': dt}; x['a'] += loss; x.update(b=loss); y = {'c': 1}", set()),
+    ],
+)
+def test_a_key_holds_a_timing_only_if_it_gets_nothing_else(line, keys):
+    assert Timings([f"dt = time.time(); {line}"]).keys == keys
 
 
 @pytest.mark.slow

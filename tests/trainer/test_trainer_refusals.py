@@ -153,8 +153,12 @@ def test_a_sampler_that_is_assigned_or_chosen_in_a_private_method_is_refused():
 @pytest.mark.parametrize(
     ("event", "shard"), [("on_substep_end", False), ("on_pre_optimizer_step", True)]
 )
-def test_an_event_that_would_not_come_is_refused(event, shard):
-    callback = type("Own", (transformers.TrainerCallback,), {event: lambda *_, **__: None})
+@pytest.mark.parametrize("is_logger", [False, True])
+def test_an_event_that_would_not_come_is_refused(event, shard, is_logger):
+    from transformers.integrations import TensorBoardCallback
+
+    base = TensorBoardCallback if is_logger else transformers.TrainerCallback
+    callback = type("Own", (base,), {event: lambda *_, **__: None})
     with pytest.raises(UsageError, match=f"Own.{event} cannot be honoured"):
         make(callbacks=[callback], shard=shard).train()
 

@@ -371,7 +371,8 @@ class OneMachine(Supervisor):
         # Its own coordinator counts, since the next run may need that seat.
         self._heard_at = time.monotonic() if words else self._heard_at
         if any(word.coordinator.waiting_for == SPENT for word in words):
-            self._come_early()
+            if not self._has_started:
+                self._come_early()
         elif why := other_job.by_coordinators(words, self.commands, has_joined=self._has_started):
             self._refuse(why)
         for agent in self.agents.values():

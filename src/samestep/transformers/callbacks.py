@@ -15,7 +15,7 @@ from samestep.state.digest import digests
 from samestep.state.holders import spots
 from samestep.state.outside.kinds import has_state_dict, is_own_code, is_scratch
 from samestep.state.tree import is_array
-from samestep.transformers.reporters import Reporters, is_logger
+from samestep.transformers.reporters import is_logger
 
 
 def callbacks_of(trainer: Any) -> list[Any]:
@@ -30,8 +30,7 @@ def callbacks_of(trainer: Any) -> list[Any]:
 
 def listens(callback: Any, event: str) -> bool:
     method = getattr(callback, event, None)
-    is_idle = getattr(method, "__func__", method) in (None, getattr(TrainerCallback, event))
-    return not (is_idle or isinstance(callback, Reporters))
+    return getattr(method, "__func__", method) not in (None, getattr(TrainerCallback, event))
 
 
 def searched(callback: Any) -> Any:

@@ -45,14 +45,17 @@ class Reporters:
         if self._loggers:
             job.on_metrics(self._deliver)
 
+    def members(self) -> list[Any]:
+        return self._loggers + self._bars
+
     def give_back(self) -> None:
         self._handler.callbacks.remove(self)
-        self._handler.callbacks += self._loggers + self._bars
+        self._handler.callbacks += self.members()
 
     def __getattr__(self, event: str) -> Callable[..., None]:
         if not event.startswith("on_"):
             raise AttributeError(event)
-        return partial(self._tell, self._loggers + self._bars, event)
+        return partial(self._tell, self.members(), event)
 
     def on_log(self, *arguments: Any, logs: dict[str, Any], **context: Any) -> None:
         self._tell(self._bars, "on_log", *arguments, logs=logs, **context)
@@ -96,7 +99,7 @@ class Reporters:
         if not self._begun:
             self._begun = True
             shared = {name: x for name, x in context.items() if name not in ("logs", "metrics")}
-            for each in self._loggers + self._bars:
+            for each in self.members():
                 _name_run(each, args, self._job.id)
                 each.on_train_begin(args, state, control, **shared)
         for each in callbacks:

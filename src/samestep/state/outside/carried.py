@@ -313,7 +313,8 @@ class Carried:
         if type(item) is Elements:
             return sampler.digest(item)  # This makes no copy.
         try:
-            encoder = Encoder(sampler, self._modules, self._census, whole=True, is_for_digest=True)
+            given = sampler, self._modules, self._census
+            encoder = Encoder(*given, whole=True, is_for_digest=True, timed_keys=self._timings.keys)
             node = encoder.encode(item, "", path_of)
         except CannotSave:  # The next checkpoint names it.
             return 0
@@ -413,6 +414,8 @@ def _names(changes: Iterable[Change]) -> set[str]:
 
 
 def _outline(node: Any) -> Any:
+    if type(node) is dict:
+        return {key: _outline(item) for key, item in node.items()}
     return [*map(_outline, node)] if type(node) is list else float if type(node) is float else node
 
 

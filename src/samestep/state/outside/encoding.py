@@ -96,7 +96,11 @@ class Encoder:
         whole: bool,
         in_bulk: Callable[[Any], Path | None] = lambda _: None,
         is_for_digest: bool = False,
+        timed_keys: Collection[str] = (),
     ) -> None:
+        """A digest may leave out the floats that dicts have under the `timed_keys`."""
+        assert is_for_digest or not timed_keys
+        self._timed_keys = timed_keys
         self._census, self._in_bulk, self._is_for_digest = census, in_bulk, is_for_digest
         self._sampler, self._saved, self._modules = sampler, sampler.saved, modules
         self._whole = whole
@@ -159,6 +163,10 @@ class Encoder:
     def _nodes(self, items: Items) -> list[Node]:
         self._tries -= 1
         values = items.all() if self._whole else items.ends() if self._tries > 0 else []
+        if self._timed_keys and self._whole and issubclass(items.base, dict):
+            for at, key in enumerate(values[: items.size], items.size):
+                if type(key) is str and key in self._timed_keys and is_a(values[at], float):
+                    values[at] = None
         return values if AS_THEY_ARE.issuperset(map(type, values)) else [*map(self._node, values)]
 
     def _pairs(self, values: dict[str, Any]) -> dict[str, Node]:

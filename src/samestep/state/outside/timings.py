@@ -31,11 +31,17 @@ class Timings:
         writes: dict[Place, list[tuple[ast.expr, _Locate]]] = defaultdict(list)
         self._shared: set[str] = set()  # Other code may put more into what these names hold.
         mixed: set[Place] = set()
-        for scopes in map(scopes_in, sources):
+        keyed: dict[str, list[tuple[ast.expr, _Locate]]] = defaultdict(list)
+        modules = list(map(scopes_in, sources))
+        blanks = {name for scopes in modules for name in _blank_classes(scopes[0])}
+        for scopes in modules:
             for scope in scopes.values():
                 locate = partial(place_of, scope=scope, module=scopes[0])
                 for target, value in _writes(scope):
-                    writes[locate(_container(target))].append((value, locate))
+                    if not _is_blank(value, blanks):
+                        writes[locate(_container(target))].append((value, locate))
+                for key, value in _keyed(scope):
+                    keyed[key].append((value, locate))
                 if getattr(scope, "name", "") in _FILLING and _has_other_data(scope, scopes[0]):
                     mixed.update(locate(_container(target)) for target, _ in _writes(scope))
                 self._shared.update(locate(_container(each))[1] for each in _shared(scope))
@@ -47,6 +53,8 @@ class Timings:
             and all(_is_timed(*each, timed | {place}) for each in writes[place])
         }:
             timed |= more
+        self.keys = {key for key, x in keyed.items() if all(_is_timed(*each, timed) for each in x)}
+        """Those under which a dict gets only timings."""
         self._readings: set[str] = set()
         for _ in range(2):  # The second round finds `last = now`.
             known = [(name, x) for (_, name), each in writes.items() for x, _ in each]
@@ -116,6 +124,35 @@ def _has_other_data(method: ast.AST, module: ast.AST) -> bool:
             case ast.Attribute(ast.Attribute(ast.Name("self"))) if node not in called:
                 return True
     return False
+
+
+def _blank_classes(module: ast.AST) -> Iterator[str]:
+    """Those whose new objects hold nothing but their arguments."""
+    for node in ast.walk(module):
+        if type(node) is ast.ClassDef and all(last_word(x) == "object" for x in node.bases):
+            methods = (x for x in node.body if type(x) is ast.FunctionDef)
+            if not any(_has_other_data(each, module) for each in methods):
+                yield node.name
+
+
+def _is_blank(node: ast.expr, classes: set[str]) -> bool:
+    if type(node) is not ast.Call or last_word(node.func) not in classes:
+        return False
+    return all(type(x) is ast.Constant for x in (*node.args, *(x.value for x in node.keywords)))
+
+
+def _keyed(scope: ast.AST) -> Iterator[tuple[str, ast.expr]]:
+    """Each text that may become a key of a dict, with its value."""
+    pairs: list[tuple[ast.expr | None, ast.expr]] = []
+    pairs += ((x.slice, value) for x, value in _writes(scope) if type(x) is ast.Subscript)
+    for node in nodes_of(scope):
+        if type(node) is ast.Dict:
+            pairs += zip(node.keys, node.values, strict=True)
+        elif type(node) is ast.keyword and node.arg:
+            yield node.arg, node.value
+    for key, value in pairs:
+        if type(key) is ast.Constant and type(key.value) is str:
+            yield key.value, value
 
 
 def _words(name: str) -> list[tuple[bool, str]]:

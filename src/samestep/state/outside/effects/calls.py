@@ -11,7 +11,7 @@ from collections import defaultdict, deque
 from collections.abc import Collection, Container, Iterable, Iterator, Mapping
 from functools import cached_property, partial
 from inspect import getattr_static
-from logging import Logger
+from logging import Logger, LoggerAdapter
 from pathlib import Path
 from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple
@@ -328,6 +328,7 @@ class Calls:
         is_data = kind_of(value) or is_a(value, BASES) or plain_node(value) is not NOT_PLAIN
         if is_data or is_own_code(kind):
             return [Own(value)]
+        kind = Logger if is_a(value, Logger | LoggerAdapter) else kind
         return wrapped or [Library(f"{kind.__module__}.{kind.__name__}")]
 
 
