@@ -166,12 +166,12 @@ def test_a_logger_that_keeps_rows_in_memory_gets_them_again_after_a_kill(shell):
 
 
 def test_a_logger_is_shown_the_gradients(shell):
-    callback = BUFFERS.replace("on_log(", "on_pre_optimizer_step(").replace(
-        "logs, **_", "model, **_"
-    )
-    callback = callback.replace('"loss" in logs', "model.weight.grad.any()")
+    callback = f"""{BUFFERS}
+    def on_pre_optimizer_step(self, args, state, *_, model, **__):
+        self.steps.add(-state.global_step * bool(model.weight.grad.any()))
+"""
     (shell.folder / "train.py").write_text(PROGRAM.format(callback=callback, seed=0))
-    assert json.loads(kept(run(shell, "--workers", 2))) == list(range(12))
+    assert json.loads(kept(run(shell, "--workers", 2))) == list(range(-11, 13))
 
 
 ADALORA = """
