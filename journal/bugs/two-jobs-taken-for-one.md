@@ -15,4 +15,4 @@ A variable whose name is computed, or stands only in a library or a configuratio
 
 **Test.** `test_hosts_with_other_folders_and_settings_are_two_jobs`.
 
-**Cost.** A correct job with a `--dir` for each host, no shared folder, and a variable of its own for each host now needs `--job-name`. Such a launch parses the program's own modules once more.
+**Cost.** A correct job with a `--dir` for each host, no shared folder, and a variable of its own for each host now needs `--job-name`, unless that is [a path to equal files](own-paths-refuse-launch.md). Such a launch parses the program's own modules once more.

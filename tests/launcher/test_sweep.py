@@ -325,3 +325,23 @@ def test_hosts_with_other_folders_and_settings_are_two_jobs(shell, second, optio
         assert "another SCALE" in said and "--job-name" in said
     else:
         commands[0].ends_with(0)
+
+
+@pytest.mark.parametrize(("second", "code"), [("2", 0), ("3", 2)])
+def test_hosts_may_keep_equal_files_at_paths_of_their_own(shell, second, code):
+    (shell.folder / "job.py").write_text(SCALED)
+    (shell.folder / "settings.py").write_text(
+        "import os, pathlib\nSCALE = int(pathlib.Path(os.environ['TASK'], 'scale').read_text())"
+    )
+    commands = []
+    for other, scale in ("B", "2"), ("A", second):
+        (task := shell.folder / f"not on {other}").mkdir()
+        (task / "scale").write_text(scale)
+        shell.environment["TASK"] = str(task)
+        commands += Hosts(shell, "AB", "job.py", without=other).commands
+    said = commands[1].ends_with(code).err
+    if code:
+        kill_all(shell, *commands)
+        assert "another TASK" in said
+    else:
+        commands[0].ends_with(0)

@@ -49,7 +49,8 @@ class Launch(Struct, frozen=True, array_like=True, tag=True):
         """Two jobs cannot have one --dir on a host, so variables count only where that differs."""
         if other is None or len({self.home, other.home} - {""}) < 2:
             return []
-        return sorted({name for name, _ in {*self.variables} ^ {*other.variables}})
+        alike = {name for name, _ in {*self.variables} & {*other.variables}}
+        return sorted({name for name, _ in (*self.variables, *other.variables)} - alike)
 
     def as_recorded(self) -> "Launch":
         return replace(self, home="", variables=())
