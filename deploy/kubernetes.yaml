@@ -58,12 +58,20 @@ spec:
           image: your-image-with-samestep-and-train.py
           # A pod that is ended leaves the job with code 75, and is replaced. If no spare is left,
           # the job stops with that code on all pods. The others then start again in place, so that
-          # Kubernetes sees only the ended ones fail.
+          # Kubernetes sees only the ended ones fail. Every index needs a pod that succeeds, so the
+          # finish leaves a mark for those that come too late.
           command:
             - bash
             - -c
             - |
-              ending= job=
+              ending= job= mark=$CHECKPOINTS.finished-$JOB_UID
+              trap '
+                code=$?
+                [[ ! -e $mark || $code != 69 ]] || exit 0
+                [[ $code != 0 ]] || ! samestep status --dir "$CHECKPOINTS" --json |
+                  grep -q "^{.state.:.finished" || mkdir -p "$mark"
+                exit $code' EXIT
+              [[ ! -e $mark ]] || exit 0
               trap 'ending=1; [[ -z $job ]] || kill $job' TERM
               while true; do
                 samestep launch "$@" & job=$!
@@ -78,9 +86,15 @@ spec:
             - --spares=1
             - --workers=8
             - --dir=/local
-            - --checkpoint-dir=/shared/checkpoints
+            - --checkpoint-dir=$(CHECKPOINTS)
             - train.py
           env:
+            - name: CHECKPOINTS
+              value: /shared/checkpoints
+            - name: JOB_UID
+              valueFrom:
+                fieldRef:
+                  fieldPath: metadata.labels['batch.kubernetes.io/controller-uid']
             - name: SAMESTEP_SECRET
               valueFrom:
                 secretKeyRef:

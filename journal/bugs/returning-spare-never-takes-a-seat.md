@@ -8,7 +8,8 @@
 
 **Fix.** It is compared again at a summons, and kept aside if only its last entry was given up.
 
-**What is left.** A ledger with two or more such steps has diverged, as before, and takes no seat until its folder is emptied. The manual promises that such a ledger is never changed.
+So is one with more such steps, if it is this job's and the shared history parts from it with a take-up. It is moved whole to `outdated-*`.
+That happens only at a summons, when the job already runs without those steps. A launch that would begin from such a ledger still exits 2.
 
 **Test.** `test_a_spare_whose_last_commit_a_requeue_gave_up_can_take_a_seat`.
 

@@ -1,7 +1,9 @@
 """The shared copy of a long ledger is written in volumes, which bounds a coordinator's memory."""
 
+import shutil
 from pathlib import Path
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
@@ -97,6 +99,25 @@ def test_what_a_successor_or_a_later_leader_wrote_is_kept(tmp_path, tenure, rest
     with pytest.raises(UsageError, match="diverged"):
         keeper.save(14)
     assert Archive(tmp_path).read() == theirs
+
+
+@pytest.mark.parametrize("late", [1, 3, 30])
+def test_a_later_leader_removes_a_write_that_came_after_two_saves(tmp_path, late):
+    Keeper(tmp_path, LEDGER).save(12, 14)
+    with mock.patch.object(Archive, "remove"):  # Its writer has died.
+        Archive(tmp_path).create([*LEDGER[:10], *[b"late"] * late])
+    Keeper(tmp_path, LEDGER).save(16)
+    assert Archive(tmp_path).read() == LEDGER[:16]
+
+
+def test_two_histories_that_have_both_gone_on_are_both_kept(tmp_path):
+    Keeper(tmp_path, LEDGER).save(12, 14)
+    Keeper(tmp_path / "other", [*LEDGER[:10], *[b"other"] * 5]).save(13, 15)
+    shutil.copytree(tmp_path / "other/history", tmp_path / "history", dirs_exist_ok=True)
+    before = Archive(tmp_path).segments()
+    with pytest.raises(UsageError, match="diverged"):
+        Keeper(tmp_path, LEDGER).save(16)
+    assert Archive(tmp_path).segments() == before
 
 
 def test_a_tenure_ends_once_another_could_have_had_the_lease(tmp_path, monkeypatch):

@@ -262,10 +262,11 @@ def ledger_that_ends_in_a_commit(shell, *options):
     return own
 
 
-def test_a_spare_whose_last_commit_a_requeue_gave_up_can_take_a_seat(shell):
+@pytest.mark.parametrize("lag", [1, 4])
+def test_a_spare_whose_last_commit_a_requeue_gave_up_can_take_a_seat(shell, lag):
     before = entries_in(ledger_that_ends_in_a_commit(shell, *SHARED))
     shutil.rmtree((archive := Archive(shell.folder / "shared")).path, ignore_errors=True)
-    archive.create(before[:-1])
+    archive.create(before[:-lag])
     options = *SHARED, "--spares", 1, "--machine-timeout", 60, *shell.endless
     early = Hosts(shell, "DEFA", *options, without="DEF")
     shell.until((shell.folder / "A/agent-3").exists)  # It has looked at the shared history.
@@ -275,6 +276,8 @@ def test_a_spare_whose_last_commit_a_requeue_gave_up_can_take_a_seat(shell):
     new = f"{network_of_this_process()}.{ord('A')}:29610"
     assert new in job.target.replace_coordinator(job.target.addresses[0], new, 120)
     kill_all(shell, *early.commands, *job.commands)
+    (aside,) = (shell.folder / "A/coordinator-0").glob("outdated-*")
+    assert entries_in(aside) == before
 
 
 def test_a_ledger_whose_last_commit_alone_has_diverged_is_not_changed(shell):

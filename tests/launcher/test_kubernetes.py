@@ -17,19 +17,21 @@ JOB = OBJECTS["Job"]
 CONTAINER = JOB["spec"]["template"]["spec"]["containers"][0]
 
 
-def start_pods(shell, count, *arguments):
+def start_pods(shell, count, *arguments, program=None):
     """Returns the pods, and a function that starts another in a pod's place."""
-    command = CONTAINER["command"]
+    command, program = CONTAINER["command"], program or shell.endless
     network = f"127.{1 + os.getpid() // 250 % 250}.{os.getpid() % 250}"
     (shell.folder / "secret").write_text(shell.secret)
     shell.environment |= {
         "PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}",
         "SAMESTEP_SECRET_FILE": "secret",
+        "CHECKPOINTS": "shared",
+        "JOB_UID": str(len(shell.commands)),
         "SLURM_JOB_NODELIST": f"{network}.[1-{count}]",
     }
 
     def pod(number, disk):
-        options = "--dir", disk, "--checkpoint-dir", "shared", *arguments, *shell.endless
+        options = "--dir", disk, "--checkpoint-dir", "shared", *arguments, *program
         return shell.start(
             *options, program=command, env={"SLURMD_NODENAME": f"{network}.{number}"}
         )
@@ -83,3 +85,13 @@ def test_only_the_pod_that_is_ended_exits_and_its_replacement_resumes(shell):
         each.signal(signal.SIGTERM)
     for each in pods:
         each.ends_with(75)
+
+
+@pytest.mark.slow
+def test_a_pod_that_comes_after_the_finish_succeeds_but_the_next_job_runs(shell):
+    pods, pod = start_pods(shell, 2, "--coordinators", 1, program=[shell.script])
+    for each in pods:
+        each.ends_with(0)
+    assert "no leader" not in pod(2, "empty disk").ends_with(0).err
+    for each in start_pods(shell, 2, "--no-such-option")[0]:
+        each.ends_with(2)

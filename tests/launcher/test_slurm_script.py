@@ -26,7 +26,7 @@ def submit(shell, *arguments, then, left_s=3600, **others):
     """
     commands = {
         "srun": f'while [[ $1 == --* ]]; do shift; done; "$@" & echo $! >task; wait; {then}',
-        "scancel": "kill -TERM $(cat task); touch signalled",
+        "scancel": 'kill -TERM $(cat task); echo "$2" >signalled',
         "squeue": f"date -d '{left_s} seconds' +%FT%T",
         "scontrol": 'echo "$@" >>scontrol.log',
     }
@@ -138,3 +138,43 @@ def test_a_users_stop_that_overlaps_the_warning_is_not_undone(shell, is_first):
     (shell.folder / "open").touch()
     script.ends_with(75)
     assert requeues(shell) == []
+
+
+def test_an_arrays_element_names_only_itself(shell):
+    env = {"SLURM_JOB_ID": "36", "SLURM_ARRAY_JOB_ID": "36", "SLURM_ARRAY_TASK_ID": "2"}
+    run_out_of_time(shell, then="exit 75", env=env)
+    assert (shell.folder / "signalled").read_text() == "36_2\n"
+    assert requeues(shell) == ["requeue 36_2"]
+
+
+def test_a_job_that_lacks_a_node_for_long_is_requeued(shell):
+    commands = {
+        "srun": """while [[ $1 == --* ]]; do shift; done
+        SLURMD_NODENAME=127.0.0.2 "${@/samestep-/disk2-}" & echo $! >task2
+        SLURMD_NODENAME=127.0.0.1 "$@" & echo $! >task; wait; exit 137""",
+        "sleep": "[[ -e hurry ]] || exec /bin/sleep 1",
+    }
+    env = {"SLURM_JOB_NODELIST": "127.0.0.[1-2]"}
+    script = submit(shell, *shell.endless, then="", env=env, **commands)
+    target = running(shell, script)
+    os.kill(int((shell.folder / "task2").read_text()), signal.SIGKILL)
+    shell.status_when(lambda now: "1 more of 2" in now.waiting_for, target)
+    (shell.folder / "hurry").touch()
+    script.ends_with(75)
+    assert requeues(shell) == ["requeue 0"]
+
+
+def test_a_job_that_has_lost_nodes_and_its_leader_is_requeued(shell):
+    commands = {
+        "srun": "echo $$ >task; exec /bin/sleep 1000",
+        "squeue": "[[ $* == *%D ]] && echo 1 || echo NONE",
+        "sleep": "[[ -s task ]] || exec /bin/sleep 1",
+    }
+    submit(shell, "job.py", then="", env={"SLURM_JOB_NUM_NODES": "3"}, **commands).ends_with(69)
+    assert requeues(shell) == ["requeue 0"]
+
+
+def test_a_job_that_gets_nowhere_is_not_requeued_for_ever(shell):
+    for _ in range(3):
+        submit(shell, "job.py", then="", srun="exit 69", env={"SLURM_JOB_ID": "7"}).ends_with(69)
+    assert requeues(shell) == ["requeue 7"] * 2

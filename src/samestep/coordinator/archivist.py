@@ -9,10 +9,12 @@ history.
 import asyncio
 import logging
 from collections.abc import Callable
-from functools import partial
+from contextlib import suppress
+from functools import partial, reduce
 from typing import Protocol
 
 from samestep.core.errors import DataError, UsageError
+from samestep.protocol.consensus.lineage import extended
 from samestep.storage.archive import Archive, Segment
 from samestep.storage.claims import claim_shared
 from samestep.system.event_loop import on_a_thread
@@ -142,22 +144,50 @@ class Archivist:
 
     async def _segments(self) -> list[Segment]:
         """A file of another history is a former holder's late write, if nobody else has had the
-        lease since the copy last agreed. It is removed, and the next save fills the gap.
+        lease since the copy last agreed, or if the files show that it came second. It is removed,
+        and the next save fills the gap.
         """
         tenure, ledger = self._tenure(), self._ledger
         segments = await on_a_thread(self._archive.segments)
+        late: list[Segment] = []
         if self._agreed_in and self._agreed_in == self._tenure():
             late = [each for each in segments if await self._differs(each)]
-            if late and self._agreed_in == self._tenure():
-                log.warning("removing an earlier run's late write from %s", self._archive.path)
-                await on_a_thread(partial(self._archive.remove, late))
-                segments = [each for each in segments if each not in late]
+        if not self._agreed_in or self._agreed_in != self._tenure():
+            late = await self._overtaken(segments)
+        if late:
+            log.warning("removing an earlier run's late write from %s", self._archive.path)
+            await on_a_thread(partial(self._archive.remove, late))
+            segments = [each for each in segments if each not in late]
         for _, stop, digest in segments:
             if stop <= ledger.learned and digest != ledger.digest_of_first(stop):
                 raise self._diverged()
         if _length(segments) <= ledger.learned:
             self._agreed_in = tenure
         return segments
+
+    async def _overtaken(self, segments: list[Segment]) -> list[Segment]:
+        """The one file of another history, if that parts from this one before a file of it begins.
+
+        A file that begins within a volume follows a listing which had all before it, and no other
+        history. Whoever listed the copy after that has written nothing that differs.
+        """
+        ledger = self._ledger
+        known = (each for each in segments if each.stop <= ledger.learned)
+        own = {each for each in known if each.digest == ledger.digest_of_first(each.stop)}
+        listed = max((each.start for each in own if each.start % _VOLUME), default=0)
+        others = [each for each in segments if each not in own and each.start < listed]
+        if len(others) != 1 or len(own) != len(segments) - 1:
+            return []
+        start, _, digest = others[0]
+        before, ours = (
+            ledger.digest_of_first(start),
+            await self._own(start, min(listed, others[0].stop)),
+        )
+        with suppress(DataError):  # It has been merged, or whoever needs it says what is wrong.
+            theirs = await on_a_thread(partial(self._archive.load, others[0]))
+            if reduce(extended, theirs, before) == digest and theirs[: len(ours)] != ours:
+                return others if start or theirs[0] == ours[0] else []
+        return []
 
     async def _differs(self, segment: Segment) -> bool:
         """One that only goes on from the ledger may be a later leader's."""

@@ -8,6 +8,7 @@ coordinator starts empty.
 import logging
 from contextlib import suppress
 from functools import cache
+from pathlib import Path
 
 from samestep.coordinator.shared_history import PROGRESS
 from samestep.core import entries
@@ -40,8 +41,27 @@ def retire_outdated_ledgers(
             if at is None or not useful <= at < len(copy()):
                 continue
             if has_new_company or not useful or not _was_outvoted(own, copy(), at):
-                aside = retire(folder)
-                log.warning("the job has gone on elsewhere, so this ledger is kept in %s", aside)
+                _keep_aside(folder)
+
+
+def retire_for_a_seat(folder: Path, shared: Location) -> None:
+    """For a host that the running job has summoned, so that nothing resumes from this ledger.
+
+    If that job took up the shared history, it gave up whichever steps only the ledgers had.
+    """
+    retire_outdated_ledgers(RunFiles(folder), shared, has_new_company=True)
+    with suppress(DataError, UsageError):
+        own = list(read_log(folder).payloads)
+        if not own or continues(own, Archive(shared)):
+            return
+        at = first_difference(own, copy := Archive(shared).read()) or 0
+        is_parted = at < min(len(own), len(copy)) and _has_job(own[:at])
+        if is_parted and isinstance(entries.decode(copy[at]), entries.TakeUp):
+            _keep_aside(folder)
+
+
+def _keep_aside(folder: Path) -> None:
+    log.warning("the job has gone on elsewhere, so this ledger is kept in %s", retire(folder))
 
 
 def _has_job(own: list[bytes]) -> bool:

@@ -23,13 +23,12 @@ from samestep.core.messages.seats import Evidence, Offer, Summons
 from samestep.core.messages.status import Presence
 from samestep.core.seats import Holding, Seats
 from samestep.launcher.handover import note_company
-from samestep.launcher.outdated import retire_outdated_ledgers
+from samestep.launcher.outdated import retire_for_a_seat
 from samestep.launcher.renumber import former_name, host_of, mark_host
 from samestep.launcher.run_folder import RunFolder
 from samestep.protocol.choice_of_seats import Outset, ports_of
 from samestep.protocol.succession import host_in, moved_to
 from samestep.storage.ledger import DATABASE, read_log
-from samestep.storage.run_files import RunFiles
 from samestep.system.event_loop import on_a_thread
 from samestep.system.lock import is_locked
 from samestep.transport.tcp import split_address
@@ -159,12 +158,12 @@ class Seating:
                     self.note()
 
     def _is_sorted_out(self, ledger: Path) -> bool:
-        """Since this host's launch, the shared history may have gone on without its last entry."""
+        """The shared history may have gone on without this ledger's last entries."""
         shared = self._supervisor.commands.options.checkpoint_dir
         if not (self._outset and shared and (ledger / DATABASE).exists()):
             return True
         if ledger not in self._sorting:
-            sort = partial(retire_outdated_ledgers, RunFiles(ledger), shared, has_new_company=True)
+            sort = partial(retire_for_a_seat, ledger, shared)
             self._sorting[ledger] = on_a_thread(sort), time.monotonic() + _SUMMONS_S
         sorting, give_up = self._sorting[ledger]
         if is_done := sorting.done():

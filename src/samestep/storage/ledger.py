@@ -28,6 +28,7 @@ from samestep.protocol.consensus.lineage import digests_of, diverged, most_advan
 from samestep.protocol.consensus.messages import Ending
 from samestep.storage.last_commit import LastCommit
 from samestep.system.atomic import replacing, sync_name
+from samestep.system.disks import is_on_own_disk
 from samestep.system.lock import lock_folder
 from samestep.system.trusted_files import open_no_link, refuse_links
 
@@ -187,7 +188,10 @@ class Ledger:
             )
         self.settled = _examine(database, self._path, outline)
         # What a killed process wrote may be readable and yet not synced.
-        database.execute("PRAGMA wal_checkpoint(PASSIVE)")
+        _, logged, moved = database.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchone()
+        if moved < logged:  # A reader is in the way.
+            with trying_to(f"sync {self._path}"), open(f"{self._path}-wal", "rb") as log:
+                os.fsync(log)
         sync_name(self._path)
         return found
 
@@ -299,7 +303,6 @@ def read_log(folder: Path) -> StoredLog:
     def snapshot() -> Iterator[_Found | bytes | None]:
         try:
             with _explained(path), _for_reading(path) as database:
-                database.execute("BEGIN")
                 found = _read_head(database, path)
                 yield found
                 yield from _read_all(database, path, found[1] if found else Outline())
@@ -349,19 +352,23 @@ def most_advanced_log(folders: Iterable[Path], *, spare: int = 0) -> StoredLog:
 
 @contextmanager
 def _for_reading(path: Path) -> Iterator[sqlite3.Connection]:
-    """Opens the database to read, and makes no file beside it.
+    """Opens a snapshot of the database, and neither makes nor changes a file beside it.
 
-    One whose write-ahead log is empty needs none. Where SQLite cannot use the log, as in another
-    user's folder or on a read-only disk, it reads a copy.
+    A reader that does not see the writer's locks would rebuild the log's index under it. Where
+    SQLite cannot use that index, as in another user's folder or another host's, it reads a copy.
     """
     with ExitStack() as stack:
         logged = 0
         with trying_to(f"read {path}"), suppress(FileNotFoundError):
             logged = os.stat(f"{path}-wal").st_size
-        mode = "mode=ro" if logged else "immutable=1"
+        if logged and not is_on_own_disk(path.parent):
+            yield stack.enter_context(_copy_of(path))
+            return
+        mode = "mode=ro&readonly_shm=1" if logged else "immutable=1"
         database = sqlite3.connect(f"{path.resolve().as_uri()}?{mode}", uri=True)
         stack.callback(database.close)
         try:
+            database.execute("BEGIN")
             database.execute("PRAGMA user_version")
         except sqlite3.OperationalError:
             database = stack.enter_context(_copy_of(path))
@@ -374,7 +381,9 @@ def _copy_of(path: Path) -> Iterator[sqlite3.Connection]:
         try:
             scratch = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="samestep-")))
             if not any(_copy_whole(path, scratch / "copy") for _ in range(_COPY_TRIES)):
-                raise DataError(f"{path} changes too fast to be copied. Read it as its owner")
+                raise DataError(
+                    f"{path} changes too fast to be copied. Read it as its owner, on its host"
+                )
         except OSError as error:
             raise DataError(
                 f"cannot copy {path} to check it: {error.strerror}. It is left as it is. If this "
