@@ -1,6 +1,7 @@
 # The code, read against the documents of Slurm, Kubernetes, s3fs and SQLite
 
 This is an independent reading of 17b6e1f4. No job was run for it, so each mismatch is a **lead**. Two small probes were run, and their rows say so.
+Since then, [the lost node](bugs/slurm-lost-node-waits-until-limit.md), [the array](bugs/slurm-array-element-stops-its-siblings.md), [the late pod](bugs/kubernetes-late-pod-fails-finished-job.md) and [the ledger's reader](bugs/ledger-read-from-another-host.md) are mended.
 
 ## Slurm
 

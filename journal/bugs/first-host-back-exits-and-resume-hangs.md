@@ -8,6 +8,6 @@
 
 **Fix.** It was taken back.
 
-**Test.** That bug's strict expected failure fails if such a host leaves with 75 again.
+**Test.** That bug's strict expected failure fails if such a host leaves early again.
 
 **Cost.** That bug is open again.

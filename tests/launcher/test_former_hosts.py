@@ -2,6 +2,7 @@
 
 import errno
 import shutil
+import signal
 
 import pytest
 
@@ -200,3 +201,29 @@ def test_a_full_disk_leaves_no_older_mark_on_a_ledger(tmp_path, monkeypatch):
     monkeypatch.setattr("samestep.storage.company.write_durably", full)
     handover.note_company(home, [0], ["a:1", "b:2", "c:3"])
     assert (tmp_path / "coordinator-0/samestep.coordinators").read_text() == "a:1,b:2,c:3"
+
+
+EXPORTS = """
+import os, time, samestep
+with samestep.join(samestep.Manifest.from_counts([12]), seed=1, global_batch=6, state={}) as job:
+    for _ in job.map_reduce(lambda part: {"x": len(part.ids)}):
+        pass
+    open("exporting", "w").close()
+    while not os.path.exists("open"):
+        time.sleep(0.05)
+"""
+
+
+def test_a_seat_is_handed_over_during_the_export(shell):
+    (shell.folder / "job.py").write_text(EXPORTS)
+    job = Hosts(shell, "ABCD", *SHARED, "--spares", 3, "--machine-timeout", 600, "job.py")
+    shell.until((shell.folder / "exporting").exists)
+    status = shell.status_when(lambda now: len(now.agents) == 4, job.target)
+    idle = min(int(each.home.rpartition("-")[2]) for each in status.agents if each.spare)
+    (leaver := job.commands.pop(idle)).signal(signal.SIGTERM)
+    leaver.ends_with(75)
+    assert job.target.addresses[idle] not in [
+        x.address for x in job.target.status(120).coordinators
+    ]
+    (shell.folder / "open").touch()
+    job.ends_with(0)

@@ -1,30 +1,12 @@
 """A host that is launched just after its run has stopped."""
 
-import os
-
 import pytest
 
-from tests.launcher.hosts import Hosts
+from tests.launcher.test_late_seats import launch_late
 from tests.open.expected import expect, open_bug
-
-IMPATIENT = "from samestep.system import patience\npatience.CUT_OFF_S = 15"
 
 
 @pytest.mark.slow
 @open_bug("late-seat-host-misses-a-stop")
-def test_a_host_with_a_seat_that_has_just_missed_a_stop_exits_with_its_code(shell):
-    options = "--checkpoint-dir", "shared", "--spares", 1, *shell.endless
-    job = Hosts(shell, "ABC", *options)
-    shell.status_when(
-        lambda now: now.committed_steps and not any(x.waiting_for for x in now.coordinators),
-        job.target,
-    )
-    job.kill()
-    Hosts(shell, "ABC", "--until", 1, *options, without="C").ends_with(75)
-    (hook := shell.folder / "hook").mkdir()
-    (hook / "sitecustomize.py").write_text(IMPATIENT)
-    shell.environment["PYTHONPATH"] = os.pathsep.join([str(hook), os.getenv("PYTHONPATH", "")])
-    (late,) = Hosts(shell, "ABC", "--machine-timeout", 1, *options, without="AB").commands
-    code = shell.until(late.process.poll)
-    assert code in (69, 75)
-    expect(code == 75)
+def test_a_host_with_a_seat_that_has_just_missed_a_stop_does_not_wait_to_the_last(shell):
+    expect("for 15 s" not in launch_late(shell).ends_with(75).err)

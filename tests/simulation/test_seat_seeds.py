@@ -82,3 +82,18 @@ def test_a_story_of_seats_ends_well_but_for_its_planted_bug(name):
     STORIES[name]()
     with plant(*SEAT_BUGS[name]), pytest.raises(Violation):
         STORIES[name]()
+
+
+def test_a_spare_gets_no_seat_until_it_hears_the_leader():
+    world = World(0)
+    pool = Pool(world, 3)
+    pool.zeal = 0
+    world.send = lambda sender, to, message: to == "c3" or World.send(world, sender, to, message)
+    pool.start()
+    world.run(0.5)
+    (leader,) = pool.leaders()
+    leaves = next(x for x in pool.sets[0].addresses if x != leader.address)
+    assert "c3" in leader.node.replace(leaves, "c3")
+    del world.send
+    world.run(0.5)
+    assert leader.node.replace(leaves, "c3") == ""

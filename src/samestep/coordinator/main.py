@@ -267,7 +267,9 @@ class Coordinator:
             self._last_leader = lead.address
             self._passed_on.clear()
         is_in_step = bool(self._leader and not self._leader.is_between_views)
-        self._seating.tick(self._machine_timeout_s, is_in_step=is_in_step)
+        self._seating.tick(
+            self._machine_timeout_s, is_in_step=is_in_step, spreads=not self._history.finished
+        )
         self.replica.announce(
             lacks_machines=bool(self._leader and self._leader.lacks_machines),
             is_reluctant=self._abdication.is_reluctant(self.now()),
@@ -289,7 +291,7 @@ class Coordinator:
     def _machine_timeout_s(self) -> float | None:
         """None unless it leads a run that is to go on."""
         leader, history = self._leader, self._history
-        if not (leader and history.runs.is_open) or history.runs.is_stopping or history.finished:
+        if not (leader and history.runs.is_open) or history.runs.is_stopping:
             return None
         policy = leader.term.roster.policy
         return None if leader.term.stop_requested and not policy.pool else policy.machine_timeout_s

@@ -45,7 +45,7 @@ class Seating:
             del self._links[host]
             self._succession.forget(host)
 
-    def tick(self, machine_timeout_s: float | None, *, is_in_step: bool) -> None:
+    def tick(self, machine_timeout_s: float | None, *, is_in_step: bool, spreads: bool) -> None:
         """The time-out is None unless this coordinator leads a run that is to go on."""
         seats, now = self._replica.seats, self._now()
         if machine_timeout_s is None or len(seats.addresses) == 1:
@@ -53,7 +53,9 @@ class Seating:
             self._heir = None
         elif now > self._review_at:
             self._review_at, voters = now + _REVIEW_S, self._replica.voters
-            move = self._succession.next_move(seats, self._address, voters, machine_timeout_s, now)
+            move = self._succession.next_move(
+                seats, self._address, voters, machine_timeout_s, now, spreads=spreads
+            )
             is_own = move is not None and move[0] == self._address
             since = self._heir[1] if self._heir else now
             self._heir = (move[1], since) if move and is_own else None

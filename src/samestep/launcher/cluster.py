@@ -171,6 +171,12 @@ def _serve(supervisor: "OneMachine", home: RunFolder, names: list[str]) -> RunRe
             home.publish(note)
         supervisor.seating.evidence = evidence_of(home, commands)
         end = supervisor.supervise()
+        if (
+            end.code is Exit.UNAVAILABLE
+            and shared
+            and (stop := asyncio.run(supervisor.missed_stop(shared)))
+        ):
+            end = RunResult(stop.code, f"{end.reason}. Its shared folder says: {stop.reason}")
         if supervisor.seating.attends and end.status is not None:
             home.note_end(end.entries)
         elif supervisor.commands.coordinators and supervisor.missed_end:
@@ -421,6 +427,16 @@ class OneMachine(Supervisor):
         """A host that was launched long after a halt is an early one of the next run."""
         late_s = time.time() - (time.monotonic() - self._began_at) - halt.time
         return late_s < _LATE_TIMEOUTS / 2 * self.commands.options.machine_timeout
+
+    async def missed_stop(self, shared: Location) -> Halt | None:
+        """For a host that has kept its seat ready for a next launch, and met no other host."""
+        if self.commands.run or not self.client.words.keys() <= {*self.commands.own_addresses}:
+            return None
+        with suppress(TimeoutError):
+            halt = await asyncio.wait_for(on_a_thread(partial(shared_halt, shared, 0)), SHARED_S)
+            if halt and halt.code is Exit.STOPPED and self._just_missed(halt):
+                return halt
+        return None
 
     def open_progress(self) -> Progress:
         return Progress.open() if self._place == 0 else Progress(silent=True)

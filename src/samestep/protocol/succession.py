@@ -46,9 +46,19 @@ class Succession:
         self._seen_at, self._move = {}, None
 
     def next_move(
-        self, seats: Seats, leader: str, voters: Collection[str], timeout_s: float, now: float
+        self,
+        seats: Seats,
+        leader: str,
+        voters: Collection[str],
+        timeout_s: float,
+        now: float,
+        *,
+        spreads: bool = True,
     ) -> tuple[str, str] | None:
-        """The address that is to leave, and the one that is to come."""
+        """The address that is to leave, and the one that is to come.
+
+        Unless it `spreads` them, only seats that are lost or about to be do move.
+        """
         self._offers = {host: x for host, x in self._offers.items() if now < x[1]}
         self._passed_over = {host: at for host, at in self._passed_over.items() if now < at}
         offers = {host: offer for host, (offer, _) in self._offers.items()}
@@ -68,7 +78,7 @@ class Succession:
             move = self._best(seats, urgent[0], offers, most=inf if leaving else 0)
         else:
             is_whole = all(x in voters and host_in(x) in offers for x in seats.addresses)
-            move = self._spread(seats, leader, offers) if is_whole else None
+            move = self._spread(seats, leader, offers) if is_whole and spreads else None
         if move != self._move or not is_ready:
             self._move, self._moving_since = move, now
         return move

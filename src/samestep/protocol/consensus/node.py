@@ -149,7 +149,8 @@ class Node:
         if not (self.leading and isinstance(role, LogLeader) and role.reported is not None):
             return self.waiting_for or "an election is under way"
         if new not in peers.spares:
-            return self.lineage.conflict or f"no spare coordinator calls from {new}"
+            silent = f"no spare coordinator calls from {new}, or it cannot be reached there"
+            return self.lineage.conflict or silent
         if len(self.voters - {old}) < peers.majority:
             lacking = ", ".join(sorted(set(peers.coordinators) - self.voters - {old}))
             return f"the seat is empty until {new} has caught up, and {lacking} cannot vote now"
@@ -510,7 +511,7 @@ class Node:
     def _status(self, leader: str | None) -> PeerStatus:
         log, peers = self.log, self.peers
         state = (self.boot, log.promised, log.voter, log.outline.position)
-        news = (leader, tuple(peers.heard), self.lineage.claim)
+        news = (leader, peers.hears, self.lineage.claim)
         its = peers.reachable.get(leader or "")
         lacks = its.lacks_machines if its else self.leading and self.lacks_machines
         ledgers = self.heritage, self.lineage.most_settled(peers.others)

@@ -23,7 +23,7 @@ class Peers:
         self.heard: dict[str, PeerStatus] = {}
         self.reachable: dict[str, PeerStatus] = {}  # Those of `heard` who hear this one too.
         self.stranger: PeerStatus | None = None  # One that was given another list of coordinators.
-        # Those without a seat that know this set, and whose logs are of this history.
+        # Those without a seat that know this set, hear this one, and whose logs are of this history.
         self.spares: set[str] = set()
         self.gone_on: set[str] = set()  # Those of `others` that are in a later epoch.
         self._callers: dict[str, int] = {}  # The silence of each that knows the job by any set.
@@ -43,6 +43,12 @@ class Peers:
         everyone = dict.fromkeys([*self.others, *self.seats.first, *self._callers])
         return [address for address in everyone if address != self.me]
 
+    @property
+    def hears(self) -> tuple[str, ...]:
+        if self.is_seated:
+            return tuple(self.heard)
+        return tuple(each for each in self.coordinators if each in self._callers)
+
     def note_call(self, status: PeerStatus) -> None:
         self.gone_on.discard(status.sender)
         if status.sender in self.others and status.seats.epoch > self.seats.epoch:
@@ -59,7 +65,7 @@ class Peers:
         if status.seats != self.seats or not self.is_seated:
             return
         if status.sender not in self.coordinators:
-            self.spares.add(status.sender)
+            (self.spares.add if self.me in status.hears else self.spares.discard)(status.sender)
             return
         self.heard[status.sender] = status
         self._silence[status.sender] = 0
