@@ -23,7 +23,7 @@ class Peers:
         self.heard: dict[str, PeerStatus] = {}
         self.reachable: dict[str, PeerStatus] = {}  # Those of `heard` who hear this one too.
         self.stranger: PeerStatus | None = None  # One that was given another list of coordinators.
-        # Those without a seat that know this set, hear this one, and whose logs are of this history.
+        # Those without a seat that know this set, hear this one, and have logs of this history.
         self.spares: set[str] = set()
         self.gone_on: set[str] = set()  # Those of `others` that are in a later epoch.
         self._callers: dict[str, int] = {}  # The silence of each that knows the job by any set.
