@@ -2,7 +2,7 @@
 
 **Found by** an earlier test's lead, which a run then showed.
 
-**How it showed.** During a long export, two idle hosts with seats were lost 18 s apart, with a time-out of 3 s. The job lost its majority, though two other hosts were free.
+**How it showed.** During a long export, two hosts with seats were lost 18 s apart, with a time-out of 3 s. The job lost its majority, though two other hosts were free.
 
 **Cause.** A leader moved no seat once the last step was committed.
 
