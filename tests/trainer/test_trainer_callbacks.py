@@ -141,6 +141,8 @@ def test_a_replaced_optimizer_is_refused_by_name(shell):
 
 BUFFERS = """
 class Average(transformers.integrations.WandbCallback):
+    __module__ = "transformers.integrations"  # So its rows are not carried data.
+
     def __init__(self):
         self.steps = set()
 
@@ -172,6 +174,30 @@ def test_a_logger_is_shown_the_gradients(shell):
 """
     (shell.folder / "train.py").write_text(PROGRAM.format(callback=callback, seed=0))
     assert json.loads(kept(run(shell, "--workers", 2))) == list(range(-11, 13))
+
+
+COUNTS = """
+class Average(transformers.integrations.{}):
+    steps = 0
+
+    def on_step_end(self, *_, **__):
+        self.steps += 1
+
+    def on_train_end(self, *arguments, **context):
+        super().on_train_end(*arguments, **context)
+        print("kept", self.steps)
+"""
+
+
+@pytest.mark.parametrize("library", ["TensorBoard", "Wandb"])
+def test_the_programs_own_logger_keeps_its_attributes(shell, library):
+    pytest.importorskip(library.lower())
+    shell.environment["WANDB_MODE"] = "offline"
+    callback = COUNTS.format(f"{library}Callback")
+    (shell.folder / "train.py").write_text(PROGRAM.format(callback=callback, seed=0))
+    (shell.folder / "kill").touch()
+    run(shell, "--workers", 3, "--until", 8, code=75)
+    assert json.loads(kept(run(shell, "--workers", 2))) == 12
 
 
 ADALORA = """

@@ -15,16 +15,21 @@ from samestep.state.digest import digests
 from samestep.state.holders import spots
 from samestep.state.outside.kinds import has_state_dict, is_own_code, is_scratch
 from samestep.state.tree import is_array
-from samestep.transformers.reporters import is_logger
+from samestep.transformers.reporters import Reporters, is_logger
+
+
+def all_callbacks(trainer: Any) -> list[Any]:
+    listed = trainer.callback_handler.callbacks
+    return [x for one in listed for x in (one.members() if isinstance(one, Reporters) else [one])]
 
 
 def callbacks_of(trainer: Any) -> list[Any]:
-    """All but the loggers and those of transformers, which export what they decide by."""
+    """All but libraries' loggers and those of transformers, which export what they decide by."""
     return [
         each
-        for each in trainer.callback_handler.callbacks
+        for each in all_callbacks(trainer)
         if not type(each).__module__.startswith(("transformers.", "samestep."))
-        if not (is_logger(each) or is_scratch(each))
+        if (_own_classes(type(each)) or not is_logger(each)) and not is_scratch(each)
     ]
 
 
@@ -93,7 +98,7 @@ class EarlyCopies:
         return is_same
 
     def _hearers(self) -> list[Any]:
-        callbacks = callbacks_of(self._trainer)
+        callbacks = (x for x in callbacks_of(self._trainer) if not is_logger(x))
         return [x for x in callbacks if listens(x, "on_evaluate") or listens(x, "on_log")]
 
     def _digests(self) -> dict[str, int]:

@@ -7,8 +7,7 @@ from torch.utils.data import BatchSampler, IterableDataset, RandomSampler
 
 from samestep.core.errors import UsageError
 from samestep.transformers.arguments import check_arguments
-from samestep.transformers.callbacks import listens
-from samestep.transformers.reporters import Reporters
+from samestep.transformers.callbacks import all_callbacks, listens
 
 _ORDER = "samestep chooses the records of each batch. Put that work in the data set or the collator"
 _LOOP = "samestep has a loop of its own. Use a callback"
@@ -87,12 +86,7 @@ def check_trainer(trainer: Any, *, shard: bool) -> None:
 
 def listener(trainer: Any, event: str) -> str | None:
     """Names the method of a callback that acts on this event, if there is one."""
-    found = (
-        each
-        for listed in trainer.callback_handler.callbacks
-        for each in (listed.members() if isinstance(listed, Reporters) else [listed])
-        if listens(each, event)
-    )
+    found = (each for each in all_callbacks(trainer) if listens(each, event))
     return next((f"{type(each).__name__}.{event}" for each in found), None)
 
 

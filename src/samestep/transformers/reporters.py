@@ -23,6 +23,7 @@ from samestep.worker.step import Step
 
 _LOGGED_LOSS = "logged_loss"  # A mean over several steps. The ledger's `loss` is the step's own.
 _LONGEST_NAME = 100
+_SET_UP = "_initialized"
 
 
 class Reporters:
@@ -35,6 +36,7 @@ class Reporters:
         self._bars = [each for each in callbacks if isinstance(each, ProgressCallback)]
         self._job: Job | None = None
         self._begun = False
+        self._not_set_up = [x for x in self._loggers if vars(x).get(_SET_UP) is False]
         self._sent = -1  # The loggers of this process have the logs up to this `global_step`.
         self.step: Step | None = None
         """The one whose pass is running."""
@@ -98,6 +100,8 @@ class Reporters:
             return
         if not self._begun:
             self._begun = True
+            for each in self._not_set_up:  # The restore may have brought another process's flag.
+                setattr(each, _SET_UP, False)
             shared = {name: x for name, x in context.items() if name not in ("logs", "metrics")}
             for each in self.members():
                 _name_run(each, args, self._job.id)

@@ -1,0 +1,26 @@
+"""The loggers begin only after `join`, and so after the other callbacks."""
+
+import pytest
+
+from tests.open.expected import expect, open_bug
+from tests.trainer import test_trainer_callbacks as callbacks
+
+pytestmark = callbacks.pytestmark
+
+ASKS = """
+import wandb
+
+class Average(transformers.TrainerCallback):
+    def on_train_begin(self, *_, **__):
+        print("kept", wandb.run is not None)
+"""
+
+
+@open_bug("callback-finds-no-wandb-run")
+def test_a_callback_finds_the_loggers_run_when_training_begins(shell):
+    pytest.importorskip("wandb")
+    shell.environment["WANDB_MODE"] = "offline"
+    program = callbacks.PROGRAM.format(callback=ASKS, seed=0)
+    program = program.replace("max_steps", "report_to='wandb', max_steps")
+    (shell.folder / "train.py").write_text(program)
+    expect(callbacks.kept(callbacks.run(shell)) == "True")
