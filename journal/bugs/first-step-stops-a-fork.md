@@ -17,3 +17,5 @@
 But `if job.first_step >= 12: print(...)` above it had the first weights and an empty list, and the fork exited 0. So it was not kept, and the error now says not to skip the loop.
 
 **Test.** `tests/interface/test_first_step_in_forks.py`.
+
+Showing such a fork `job.first_step - 1` would lead it to its loop. That was not built: the loop has no step to give, so whatever the program counts from that number would be wrong.

@@ -11,3 +11,5 @@
 **Test.** `test_it_may_fill_a_copy_anew` is expected to fail.
 
 **What is left.** A first value that goes only to a logger is refused too. The program can go through its loop.
+
+Giving the copy its first value is no fix either. A program that fills it only inside the guard, after its loop, would then export the first weights.
