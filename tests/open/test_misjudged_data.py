@@ -1,12 +1,10 @@
 """Carried data that is restored where it should not be, or that refuses a correct resume."""
 
 import sys
-from importlib.util import find_spec
 
 import pytest
 
 from samestep.state.outside.relative import own_sources
-from tests.interface.small_jobs import run, write
 from tests.open.expected import expect, open_bug
 from tests.state.test_restored_data import HEAD, program
 
@@ -45,27 +43,3 @@ def test_a_score_may_come_from_a_library_that_makes_objects(program, tmp_path, m
     del sys.modules["scoring"]
     assert all(each.startswith("the effect of `scoring.score") for each in unsaved)
     expect(not unsaved)
-
-
-@open_bug("optax-hyperparams-taken-for-lost-effect")
-@pytest.mark.slow
-def test_a_count_may_decide_a_write_to_optaxs_hyperparams(shell):
-    if not find_spec("optax"):
-        pytest.skip("optax is not installed")
-    before = """
-    import optax
-    tx, k = optax.chain(optax.inject_hyperparams(optax.sgd)(0.1)), 0
-    state = {"w": np.zeros(2), "opt": tx.init(np.ones(2))}
-    """
-    loop = """
-    _, state["opt"] = tx.update(total["g"], state["opt"])
-    k += 1
-    if k % 2: state["opt"][0].hyperparams["learning_rate"] = 1 / k
-    """
-    write(shell, before=before, loop=loop)
-    run(shell, "--until", 6, workers=1, code=75)
-    shell.run("fork", "run", "--at", 6, "--dir", "fork")
-    job = shell.start("run", "--dir", "fork", "--coordinators", 1, "--workers", 1, "train.py")
-    if code := job.process.wait():
-        assert code == 2 and "the effect of `state['opt'][0].hyperparams" in job.err
-    expect(code == 0)

@@ -42,6 +42,13 @@ def test_carried_data_that_a_resume_changes_is_named(shell):
     assert "a resume from step 1 leaves rank 0 with another `rows` than" in last
 
 
+def test_carried_data_that_a_resume_never_makes_is_named(shell):
+    loop = "if os.umask(n + 1) == 1: rows.append(n)"
+    write(shell, before="os.umask(0); rows = []", loop=loop, after="print(rows)")
+    last = check(shell, "--workers", 1, "--steps", 4, code=4).messages[-1]
+    assert "a resume from step 1 leaves rank 0 with another `rows` than" in last
+
+
 def test_timings_and_caches_may_differ(shell):
     before = """
     rows, took, cache, last = [], [], {}, None

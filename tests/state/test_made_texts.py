@@ -75,3 +75,63 @@ def test_a_real_fork_leaves_its_parents_export(shell):
     (shell.folder / "out").write_text("new")
     assert "`path`" in run(shell, folder="fork", workers=1, code=2).err
     assert not (shell.folder / "old.txt").exists()
+
+
+def _stop_with_a_path(shell, loop, after, *arguments):
+    write(shell, before="import os, sys; out, path = sys.argv[2], None", loop=loop, after=after)
+    assert _run_with(shell, "run", *arguments, until=("--until", 6)).process.returncode == 75
+    shell.run("fork", "run", "--at", 6, "--dir", "fork")
+
+
+def _run_with(shell, folder, *arguments, until=()):
+    options = "--dir", folder, "--coordinators", 1, "--workers", 1, *until
+    (job := shell.start("run", *options, "train.py", *arguments)).process.wait()
+    return job
+
+
+APPEND = "open(path, 'a').write('.')"
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("folder", "option", "old", "new", "test", "export"),
+    [
+        ("run", "--out", "old", "new", "path is None", APPEND),
+        ("fork", "--out", "old", "new", "step.number < 1", "os.replace('spare', path)"),
+        ("fork", "--epochs", 2, 4, "step.number % 100 == 0", APPEND),
+    ],
+)
+def test_nothing_is_written_to_the_path_of_a_former_setting(
+    shell, folder, option, old, new, test, export
+):
+    _stop_with_a_path(shell, f"if {test}: path = f'model-{{out}}'", export, option, old)
+    (shell.folder / "spare").touch()
+    job = _run_with(shell, folder, option, new)
+    assert job.process.returncode == 2 and f"`path` holds 'model-{old}'" in job.err
+    assert not (shell.folder / f"model-{old}").exists()
+    assert _run_with(shell, "run", option, old).process.returncode == 0
+    assert (shell.folder / f"model-{old}").exists()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("folder", "option", "old", "new", "after"),
+    [
+        ("fork", "--out", "old", "new", "open(path).read()"),
+        ("run", "--out", "old", "new", "os.remove(path)"),
+        ("run", "--epochs", 2, 4, APPEND),
+    ],
+)
+def test_a_former_settings_path_may_still_be_used(shell, folder, option, old, new, after):
+    loop = f"if step.number < 1: path = f'best-{{out}}'; {APPEND}"
+    _stop_with_a_path(shell, loop, after, option, old)
+    assert _run_with(shell, folder, option, new).process.returncode == 0
+
+
+def test_a_new_rank_makes_its_own_path(program):
+    inside = (
+        "if not path: path = f'log-{job.rank}.txt'\nif n == 0: best = f'best-{n}'\nsee(path, best)"
+    )
+    alone = program.write("path = best = ''", inside).run()
+    new = program.run(alone, 3, rank=1, size=2)
+    assert new.seen[8] == [repr(("log-1.txt", "best-0"))] and not new.carried.lost

@@ -5,6 +5,7 @@ import pytest
 
 from samestep.core.carried import OLDER
 from samestep.state.outside.relative import own_sources
+from samestep.state.outside.restoring import read_load
 from tests.state.test_restored_data import HEAD, HELD, program
 from tests.state.written.loads import FILE, PROGRAMS
 
@@ -22,6 +23,11 @@ def test_a_program_goes_on_with_it(program, case, request, monkeypatch):
     for first, run in (3, resumed), (5, program.run(resumed, 5)):
         assert not run.carried.lost
         assert run.seen == {n: x for n, x in unbroken.seen.items() if n >= first}
+
+
+def programs_sources():
+    """The test modules that happen to be imported have the same names."""
+    return {path: text for path, text in own_sources().items() if text.startswith(HEAD)}
 
 
 def older(left):
@@ -64,14 +70,17 @@ def test_an_operand_that_was_read_before_the_wait_is_named(program, monkeypatch,
         ("one = threading.Thread(); one = table(n); x.append(one)", True),
         ("one = threading.Thread(); (lambda one: x.append(one))(table(n))", True),
         ("one = threading.Thread(); x.append(one)\nfor one in x: pass", False),
+        ("def make(): return threading.Thread()\nx.append(make())", False),
+        ("def make(): one = threading.Thread(); return one\nx.append(make())", False),
+        ("def make(): return threading.Thread() if n else table(n)\nx.append(make())", True),
+        ("def keep(one): x.append(one)\nkeep(threading.Thread())", False),
+        ("def keep(one): x.append(one)\nkeep(threading.Thread()); keep(one=table(n))", True),
+        ("def keep(one): x.append(one)\nkeep(threading.Thread()); [*map(keep, 'a')]", True),
         ("one = table(n); two = one; one = two; x.append(one)", True),
     ],
 )
 def test_what_it_left_out_is_named_unless_it_is_a_sink(program, monkeypatch, inside, is_lost):
-    def sources():  # The test modules that happen to be imported have the same names.
-        return {path: text for path, text in own_sources().items() if text.startswith(HEAD)}
-
-    monkeypatch.setattr("samestep.state.outside.older.own_sources", sources)
+    monkeypatch.setattr("samestep.state.outside.older.own_sources", programs_sources)
     before = "left_out = []; table = str"
     unbroken = program.write(before, inside.replace("x", "left_out")).run()
     lost = program.run(unbroken, 3, saved=[older(["left_out"])]).carried.lost
@@ -108,3 +117,18 @@ def test_what_it_saved_without_its_place_is_named(program, monkeypatch, case):
     unbroken = program.write(*OUT_OF_STEP[case]).run()
     resumed = program.run(unbroken, 3, saved=[b"\1" + unbroken.data[3][1:]])
     assert [name for name in resumed.carried.lost if name.startswith(f"{OLDER}`x")]
+
+
+@pytest.mark.parametrize(("test", "is_lost"), [("k % 2 == 0", True), ("out is None", False)])
+def test_a_writer_is_named_if_carried_data_says_when_it_is_made(
+    program, monkeypatch, test, is_lost
+):
+    monkeypatch.setenv("SAMESTEP_TRUST", "1")
+    monkeypatch.setattr("samestep.state.outside.older.own_sources", programs_sources)
+    inside = (
+        f"if {test}: out = csv.writer(types.SimpleNamespace(write=len))\nk += 1; out.writerow([n])"
+    )
+    unbroken = program.write("import csv; k = 0; out = None", inside).run()
+    load = read_load(unbroken.data[3])
+    saved = b"\1" + msgspec.msgpack.encode([0, load.changes, [], ["out"], load.program])
+    assert list(program.run(unbroken, 3, saved=[saved]).carried.lost) == [f"{OLDER}`out`"] * is_lost

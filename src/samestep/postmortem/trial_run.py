@@ -103,5 +103,5 @@ def _loads(files: RunFiles, step: int) -> Loads:
 
 def _unlike(one: Loads, other: Loads) -> dict[str, int]:
     """Each name that differs, with the lowest rank on which it does."""
-    by_rank = enumerate(map(unlike_names, one, other))
+    by_rank = enumerate(map(unlike_names, one, other or [None] * len(one)))
     return {name: rank for rank, names in reversed(list(by_rank)) for name in sorted(names)}

@@ -25,6 +25,7 @@ from samestep.core.carried import (
     MADE,
     MOST_NAMED,
     NOTHING_SINCE,
+    OLDER,
     READ,
     UNKNOWN_PYTHON,
     WAIT,
@@ -39,13 +40,14 @@ from samestep.state.outside.effects.lost import LostEffects
 from samestep.state.outside.encoding import Encoder
 from samestep.state.outside.foresight.options import options_off
 from samestep.state.outside.foresight.writes import Foresight, Wait
+from samestep.state.outside.former_outputs import FormerOutputs
 from samestep.state.outside.frames import names_read
 from samestep.state.outside.interpreter import IS_KNOWN, CannotSave
 from samestep.state.outside.judge import Judge
 from samestep.state.outside.kinds import is_a
 from samestep.state.outside.links import Links, as_text
 from samestep.state.outside.loop_places import places_of_loop
-from samestep.state.outside.made_texts import MadeTexts
+from samestep.state.outside.made_texts import MadeTexts, made_for_one_rank
 from samestep.state.outside.parts import running
 from samestep.state.outside.parts.base import Elements
 from samestep.state.outside.parts.held import NATIVE, Bar, find_held, is_held, without_settings
@@ -141,6 +143,10 @@ class Carried:
             words = {x.word for x in (*share.own, *share.common) if not x.is_quiet} if share else ()
             bars = [".".join((*x.name, "n")) for x in self._held.values() if type(x) is Bar]
             lacking = older.lacking(self._waits, bars + (share.left if share else []), words)
+            if writers := older.writers_in(share.left if share else ()):
+                self._search(whole=False)  # Restored data may say that it was made anew.
+                stale = (x for x in writers if self._effects.deciders[x.rpartition(".")[2]])
+                lacking += (OLDER + listed([name]) for name in stale)
             self.lost |= dict.fromkeys(lacking[:MOST_NAMED], ALL_STEPS)
 
     def _note_import(self, name: str, module: ModuleType) -> None:
@@ -349,6 +355,8 @@ class Carried:
         if not IS_KNOWN:
             self.lost = {UNKNOWN_PYTHON: ALL_STEPS} if any(map(is_load, filter(None, data))) else {}
             return
+        if share.common and len(data) == 1:  # One rank agrees with itself on everything.
+            share = share.without(made_for_one_rank(share.common))
         self._borrowed = dict.fromkeys(share.borrowed)
         restore = Restore(self._census, roots, saved, self._first_step.may_bound, self._texts.fit)
         self._of_passes = {x.label for x in (*share.own, *share.common) if not x.is_bodys}
@@ -370,6 +378,7 @@ class Carried:
         failed = [each for each in changes if each.name in restore.failed]
         restore.leave_out(_names(self._judge.caches_with(failed, changes)))
         restore.apply()
+        FormerOutputs(self._texts.former.found).watch()
         if not self._judge.waits_as(given):
             restore.failed.add(WAIT)
         restore.failed |= self._taken_over(data, share.afresh, rank)

@@ -4,6 +4,7 @@ Equal values may be written in two ways, as a path in one run and in full in the
 both have written in the same way is compared.
 """
 
+from samestep.state.outside.parts.base import CONTENT
 from samestep.state.outside.plain import Node
 from samestep.state.outside.restoring import read_load
 
@@ -11,12 +12,19 @@ _OTHER_WAYS = "first", "same", "state", "named", "shared", "view", "made"
 
 
 def unlike_names(one: bytes | None, other: bytes | None) -> set[str]:
-    """Without what the step function changes, since a cache may be fuller in one."""
+    """Those that differ, and those of the first that the other has not changed at all.
+
+    Without what the step function changes, since a cache may be fuller in one.
+    """
     ours, theirs = (
         {x.label: x for x in read_load(each or b"").changes if not (x.is_quiet or x.is_bodys)}
         for each in (one, other)
     )
-    return {
+    made = (x for x in ours.values() if not (x.first_reading or x.name.startswith("the ")))
+    lacking = {x.name for x in made if x.key == CONTENT or not x.key.startswith("(")} - names_in(
+        other
+    )
+    return lacking - {x.name for key, x in ours.items() if key in theirs} | {
         x.name for key, x in ours.items() if key in theirs and _differ(x.node, theirs[key].node)
     }
 

@@ -158,6 +158,7 @@ class OpenLoop(NamedTuple):
     number: int  # Among those of its function.
     targets: tuple[str, ...]
     waits: bool  # Whether the frame is asking that iterator for an item.
+    unpacks: bool  # Whether it takes each item apart, and so does not keep it.
 
 
 @cache
@@ -171,8 +172,11 @@ def open_loops(code: CodeType, offset: int) -> tuple[OpenLoop, ...]:
         stores = takewhile(lambda each: _UNPACKING.match(each.opname), listing[head + 1 :])
         return tuple(name for each in stores for verb, name in _uses(each) if verb == "STORE")
 
+    def unpacks(head: int) -> bool:
+        return listing[head + 1].opname.startswith("UNPACK_")
+
     return tuple(
-        OpenLoop(depth, heads.index(head), targets(head), head == here)
+        OpenLoop(depth, heads.index(head), targets(head), head == here, unpacks(head))
         for depth, head in _stacks(code).get(here, _Stack(0, {})).heads.items()
         if head != _BLOCK
     )

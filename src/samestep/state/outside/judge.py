@@ -22,6 +22,7 @@ from samestep.state.outside.interpreter import IS_KNOWN
 from samestep.state.outside.kinds import is_own_code
 from samestep.state.outside.parts.base import CANNOT_BE_SET
 from samestep.state.outside.parts.held import Bar, is_held
+from samestep.state.outside.parts.iterators import TAKEN
 from samestep.state.outside.parts.process import codes_in
 from samestep.state.outside.parts.running import FOR, LOOPS, variables
 from samestep.state.outside.relative import FirstStep, Term, own_sources, uses_results
@@ -90,7 +91,7 @@ class Judge:
     def is_cache(self, change: Change) -> bool:
         """Whether only the step function changes it, no other code names it, and it is no tally."""
         word = change.name.rpartition(".")[2]
-        is_private = change.is_bodys and word not in self._wanted
+        is_private = change.is_bodys and word not in self._wanted and change.key != TAKEN
         return is_private and {word, change.word}.isdisjoint(self._tallies())
 
     def caches_with(self, lacking: list[Change], changes: list[Change]) -> list[Change]:

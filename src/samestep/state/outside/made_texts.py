@@ -10,13 +10,14 @@ import re
 import sys
 from collections.abc import Iterator
 from functools import cached_property
-from itertools import pairwise
+from itertools import islice, pairwise
 from pathlib import PurePath
 from typing import Any
 
 from samestep.core.entries import digest_of
 from samestep.state.outside.census import Census
 from samestep.state.outside.changes import Change, Search
+from samestep.state.outside.former_paths import NAMES_A_RUN, FormerPaths
 from samestep.state.outside.kinds import is_a
 from samestep.state.outside.parts.base import BASES, Items
 from samestep.state.outside.plain import plain_value
@@ -24,7 +25,7 @@ from samestep.state.outside.relative import own_sources, scopes_in, word_of
 
 _LONGEST, _MOST_SETTINGS = 300, 2000
 _VARIABLE = re.compile(r"""(?:environ(?:\.get)?|getenv)[(\[]["'](\w+)""")
-_NAMES_A_RUN = re.compile(r"(?<![a-z])(dir|fold|id|name|out|output|run|seed|tag|trial|version)$")
+_RANK = re.compile("^((get|global|local|my)_)?(rank|process_index)$", re.IGNORECASE)
 _DELETING = "remove", "rmtree", "unlink"
 
 
@@ -33,9 +34,12 @@ class MadeTexts:
 
     def __init__(self, census: Census, job: str) -> None:
         self._job = job
+        settings = list(islice(_settings(census), _MOST_SETTINGS))
+        self.former = FormerPaths(settings, job)
         self._settings = {  # By a digest of each with its place.
             digest_of(ascii(each)): os.path.normpath(each[1])
-            for each, _ in zip(_settings(census), range(_MOST_SETTINGS), strict=False)
+            for each in settings
+            if not _is_a_count(*each)
         }
         self._sources: dict[str, tuple[list[str], list[int]]] = {}  # Of each change's texts.
 
@@ -48,9 +52,12 @@ class MadeTexts:
                     sources = self._parts_of(texts) if self._is_acted_on(change) else []
                 self._sources[change.label] = texts, sources
                 change.base.sources, change.base.job = sources, self._job * bool(sources)
+                change.base.made = self.former.record(texts)
 
     def fit(self, change: Change, item: Any) -> bool:
         """Whether this process may be given the change, which holds that item."""
+        if change.base and change.base.made:
+            self.former.restore(change.name, _texts_in(item), change.base.made)
         if not (change.base and change.base.sources):
             return True
         self._sources[change.label] = _texts_in(item), change.base.sources
@@ -97,11 +104,42 @@ def _stored(node: ast.AST) -> set[str]:
     return {word_of(x) or word_of(getattr(x, "value", x)) for x in targets}
 
 
+def _is_a_count(place: Any, text: str) -> bool:
+    """Such an argument is in any text."""
+    is_argument = type(place) is str and place not in os.environ
+    return is_argument and text.isdigit() and not NAMES_A_RUN.search(place)
+
+
+def made_for_one_rank(changes: list[Change]) -> set[str]:
+    """The names of the texts with a 0 in them, into which the source formats a rank."""
+    words = set[str]()
+    for node in (x for text in own_sources().values() for x in ast.walk(scopes_in(text)[0])):
+        if type(node) is ast.Assign and any(map(_RANK.search, _formatted(node.value))):
+            words |= _stored(node)
+    return {x.name for x in changes if x.word in words and "0" in _text_of(x.node)}
+
+
+def _formatted(value: ast.AST) -> Iterator[str]:
+    for node in ast.walk(value):
+        match node:
+            case ast.FormattedValue(inner) | ast.BinOp(ast.Constant(str()), ast.Mod(), inner):
+                yield from map(word_of, ast.walk(inner))
+            case ast.Call(called) if word_of(called) in ("format", "str"):
+                yield from map(word_of, ast.walk(node))
+
+
+def _text_of(node: Any) -> str:
+    match node:
+        case str() | ["str", _] | ["text", "PosixPath" | "PurePosixPath", _]:
+            return str(plain_value(node))
+    return ""
+
+
 def _settings(census: Census) -> Iterator[tuple[Any, str]]:
     """The arguments, and the texts that a variable, an attribute or a key began with."""
     words = [x for each in sys.argv[1:] for x in each.split("=", 1)]
     for option, word in pairwise(["", *words]):
-        if word and (not word.isdigit() or _NAMES_A_RUN.search(option)):  # A count is in any text.
+        if word:
             yield option, word
     for name in sorted({x for text in own_sources().values() for x in _VARIABLE.findall(text)}):
         if not name.endswith(("RANK", "WORLD_SIZE")) and os.environ.get(name):
@@ -109,9 +147,8 @@ def _settings(census: Census) -> Iterator[tuple[Any, str]]:
     for known in (*census.roots.values(), *census.all()):
         for key, mark in known.marks.items():
             match mark:
-                case [str() | ["str", _] | ["text", "PosixPath" | "PurePosixPath", _] as node]:
-                    if 0 < len(text := str(plain_value(node))) <= _LONGEST:
-                        yield (*known.path, key), text
+                case [node] if 0 < len(text := _text_of(node)) <= _LONGEST:
+                    yield (*known.path, key), text
 
 
 def _texts_in(item: Any) -> list[str]:

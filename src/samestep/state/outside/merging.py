@@ -33,6 +33,14 @@ class Turn(msgspec.Struct, array_like=True):
     alike: int  # How many items there have that digest.
 
 
+class Made(msgspec.Struct, array_like=True):
+    """A text that has settings in it. See `former_paths.py`."""
+
+    text: int  # A digest.
+    job: str
+    parts: list[tuple[int, int]]  # Digests of each setting's place, and of its value.
+
+
 class Base(msgspec.Struct, array_like=True):
     """What the saver of a change began with. Checkpoints store it."""
 
@@ -42,6 +50,7 @@ class Base(msgspec.Struct, array_like=True):
     inputs: int = 0  # A digest of the first values from which a `cached_property` is computed.
     sources: list[int] = []  # See `MadeTexts`,
     job: str = ""  # and the id of the job, if there are any.
+    made: list[Made] = []
 
 
 class Bases:

@@ -12,7 +12,7 @@ from types import CodeType
 from samestep.core.carried import OLDER, listed
 from samestep.state.outside.exempt import MAKERS_OF_SINKS
 from samestep.state.outside.frames import instruction_at
-from samestep.state.outside.relative import own_sources, scopes_in, uses_results, word_of
+from samestep.state.outside.relative import nodes_of, own_sources, scopes_in, uses_results, word_of
 from samestep.state.outside.waits import Waits
 
 
@@ -81,10 +81,8 @@ def _begun(
 
 def _holds_sinks(word: str, takers: tuple[str, ...] = ()) -> bool:
     """Whether the source gives it sinks, and nothing else. `takers` are given its value."""
-    texts = own_sources().values()
-    makers = MAKERS_OF_SINKS - ({"submit"} if uses_results(texts) else set())
-    nodes = [x for text in texts if word in text for x in ast.walk(scopes_in(text)[0])]
-    if word in takers or (takers and any(type(x) is ast.arg and x.arg == word for x in nodes)):
+    nodes = _nodes_with(word)
+    if word in takers:
         return False
     given: dict[ast.AST, ast.AST] = {}
     for node in nodes:  # An outer one comes first.
@@ -102,14 +100,65 @@ def _holds_sinks(word: str, takers: tuple[str, ...] = ()) -> bool:
             case _ if type(getattr(node, "ctx", None)) is ast.Store:
                 given.setdefault(node, node)
     ours = (x for x in given if word in map(word_of, ast.walk(x)) and word_of(x) != "daemon")
-    choices = (each for target in ours for each in _choices(given[target]))
+    put: list[ast.AST] = [given[target] for target in ours]
+    put += _arguments(word) if takers or not put else ()
+    return _are_sinks(put, (*takers, word))
+
+
+def _are_sinks(values: list[ast.AST], takers: tuple[str, ...]) -> bool:
+    makers = MAKERS_OF_SINKS - ({"submit"} if uses_results(own_sources().values()) else set())
+
+    def is_sink(value: ast.AST) -> bool:
+        if type(value) is not ast.Call:
+            return type(value) is ast.Name and _holds_sinks(value.id, takers)
+        if (name := word_of(value.func)) in makers or name in takers:
+            return name in makers
+        own = (x for x in _nodes_with(name) if type(x) is ast.FunctionDef and x.name == name)
+        ends = (x for each in own for x in nodes_of(each) if type(x) is ast.Return)
+        return _are_sinks([x.value for x in ends if x.value], (*takers, name))
+
+    choices = (each for value in values for each in _choices(value))
     made = [each for each in choices if ast.unparse(each) not in ("None", "[]", "{}")]
-    return bool(made) and all(
-        _holds_sinks(x.id, (*takers, word))
-        if type(x) is ast.Name
-        else type(x) is ast.Call and word_of(x.func) in makers
-        for x in made
-    )
+    return bool(made) and all(map(is_sink, made))
+
+
+def _arguments(word: str) -> Iterator[ast.AST]:
+    """What each parameter of this name is given. Where that does not show, it yields no call."""
+    for function in _nodes_with(word):
+        if not isinstance(function, ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda):
+            continue
+        if not any(type(x) is ast.arg and x.arg == word for x in ast.walk(function.args)):
+            continue
+        nodes = _nodes_with(name := getattr(function, "name", "lambda"))
+        calls = [x for x in nodes if type(x) is ast.Call and word_of(x.func) == name]
+        if not calls or len(calls) != sum(word_of(x) == name for x in nodes):
+            yield function
+        names = [x.arg for x in function.args.args if x.arg not in ("self", "cls")]
+        for call in calls:
+            given = dict(zip(names, call.args, strict=False))
+            given |= {each.arg or "": each.value for each in call.keywords}
+            if getattr(value := given.get(word, function), "id", "") != word:
+                yield value
+
+
+def _nodes_with(word: str) -> list[ast.AST]:
+    texts = (text for text in own_sources().values() if word in text)
+    return [node for text in texts for node in ast.walk(scopes_in(text)[0])]
+
+
+def writers_in(left: Collection[str]) -> list[str]:
+    """Those of these names to which the source assigns a writer of one file."""
+    return [
+        name
+        for name in left
+        if any(
+            word_of(x.func) in ("writer", "DictWriter")
+            for node in _nodes_with(name.rpartition(".")[2])
+            if type(node) is ast.Assign and name.rpartition(".")[2] in map(word_of, node.targets)
+            for x in _choices(node.value)
+            if type(x) is ast.Call
+        )
+    ]
 
 
 def _choices(value: ast.AST) -> list[ast.AST]:

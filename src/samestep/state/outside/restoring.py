@@ -87,6 +87,14 @@ class Share(NamedTuple):
     program: int
     borrowed: list[str]
 
+    def without(self, names: set[str]) -> "Share":
+        """Leaves these to the other ranks."""
+        return self._replace(
+            common=[each for each in self.common if each.name not in names],
+            afresh=sorted({*self.afresh, *names}),
+            borrowed=[each for each in self.borrowed if each not in names],
+        )
+
 
 def share_of(
     saved: Sequence[bytes | None],

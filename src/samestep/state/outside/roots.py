@@ -61,9 +61,9 @@ def find_roots(
         if id(frame.f_globals) not in covered:
             covered.add(id(frame.f_globals))
             add(f"globals of {frame.f_globals.get('__name__')}", Root(frame.f_globals, _GLOBALS))
-    for counter in _counters(frames, relative):
+    for counter, is_unpacked in _counters(frames, relative):
         name = f"the count in {type(counter).__name__}()"
-        add(name, Root(counter, iterators.Wrapper(), name))
+        add(name, Root(counter, iterators.Wrapper(is_unpacked=is_unpacked), name))
         covered.add(id(counter))
     is_in_body = any(is_own(frame.f_code) for frame in stack[len(frames) :])
     add("process", Root(code_stack := process.Stack(own, is_in_body), process.Process()))
@@ -81,13 +81,13 @@ def stack_of(roots: dict[str, Root]) -> process.Stack:
     return next(root.value for root in roots.values() if type(root.value) is process.Stack)
 
 
-def _counters(frames: list[FrameType], relative: Relative) -> list[Any]:
+def _counters(frames: list[FrameType], relative: Relative) -> list[tuple[Any, bool]]:
     """No variable holds the count of an `enumerate` that the `for` itself has made."""
     found = [
-        each
+        (each, loop.unpacks and not at)
         for frame in (frames if IS_KNOWN else ())
         for loop in open_loops(frame.f_code, frame.f_lasti)
         if loop.waits and relative.get(frame.f_code, frozenset()).isdisjoint(loop.targets)
-        for each in iterators.wrapped_by(running.iterator_of(frame, loop).held)
+        for at, each in enumerate(iterators.wrapped_by(running.iterator_of(frame, loop).held))
     ]
-    return [x for x in found if type(x) in iterators.COUNTERS and iterators.wraps_the_loop(x)]
+    return [x for x in found if type(x[0]) in iterators.COUNTERS and iterators.wraps_the_loop(x[0])]

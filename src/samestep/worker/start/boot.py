@@ -49,12 +49,21 @@ def main() -> None:
     listen()
     first_rank.watch()
     barriers.install(program._calls)
+    atexit.register(_close_files, os.getpid())  # It runs after the program's handlers.
     try:
         program.run()
     except BaseException as error:
         _end(error)
     else:
+        atexit.unregister(_close_files)
         _end(None)
+
+
+def _close_files(worker: int) -> None:
+    if worker == os.getpid():  # A fork must leave its parent's files alone.
+        from samestep.worker.leaving.packed_files import close_packed_files
+
+        close_packed_files()
 
 
 def _end(error: BaseException | None) -> None:

@@ -9,6 +9,7 @@ import io
 import sys
 from collections import defaultdict, deque
 from collections.abc import Collection, Container, Iterable, Iterator, Mapping
+from contextlib import suppress
 from functools import cached_property, partial
 from inspect import getattr_static
 from logging import Logger, LoggerAdapter
@@ -33,7 +34,7 @@ from samestep.state.outside.kinds import attributes_of, is_a, is_own_code, is_sc
 from samestep.state.outside.library_code import globals_set_by
 from samestep.state.outside.parts import kind_of
 from samestep.state.outside.parts.base import BASES, Items
-from samestep.state.outside.parts.objects import Instance
+from samestep.state.outside.parts.objects import Instance, named
 from samestep.state.outside.plain import NOT_PLAIN, plain_node
 from samestep.state.tensors import imported_torch
 
@@ -131,6 +132,8 @@ class Calls:
         is_followed = type(node) is ast.Attribute or ast.unparse(node.value) in self._held
         if is_followed and not self._loop.running.isdisjoint(self._source.around(node)):
             return False
+        if type(self._data_at(node.value)) in (dict, list):
+            return False
         names = [x.name for x in self.meanings(node.value) if type(x) is Library]
         if all("()" in x or may_be_assigned(x) for x in names):
             return False
@@ -138,6 +141,20 @@ class Calls:
         first = next((x for x in ast.walk(node.value) if type(x) is ast.Name), node)
         given = self._source.given.get(self._source.place_of(first), ())
         return not any(type(each) is ast.Call and self._is_bound_in_a_pass(each) for each in given)
+
+    def _data_at(self, node: ast.AST) -> Any:
+        """What it holds now, if the way from its variable leads only through containers."""
+        with suppress(LookupError, TypeError):
+            match node:
+                case ast.Name():
+                    return self._value_of(node)
+                case ast.Subscript(outer, ast.Constant(key)):
+                    owner = self._data_at(outer)
+                    return owner[key] if type(owner) in (dict, list, tuple) else None
+                case ast.Attribute(outer, name) if is_a(owner := self._data_at(outer), tuple):
+                    fields = getattr_static(owner, "_fields", ())
+                    return dict(zip(fields, Items(owner).all(), strict=False))[name]
+        return None
 
     def _is_bound_in_a_pass(self, value: ast.AST) -> bool:
         targets = getattr(self._source.parents[value], "targets", ())
@@ -185,8 +202,8 @@ class Calls:
                 found = [x for each in self.meanings(owner) for x in self._attribute(each, name)]
                 return found or self._given(name)
             case ast.Call(ast.Name("getattr"), [owner, key, *_]):
-                name = str(key.value) if type(key) is ast.Constant else "set"
-                return [x for each in self.meanings(owner) for x in self._attribute(each, name)]
+                owners = ((x, name) for x in self.meanings(owner) for name in _chosen_by(key, x))
+                return [x for each, name in owners for x in self._attribute(each, name)]
             case ast.Call(function, [inner, *_]) if last_word(function) == "partial":
                 return self.meanings(inner)
             case ast.Call(function, values):
@@ -330,6 +347,19 @@ class Calls:
             return [Own(value)]
         kind = Logger if is_a(value, Logger | LoggerAdapter) else kind
         return wrapped or [Library(f"{kind.__module__}.{kind.__name__}")]
+
+
+def _chosen_by(key: ast.expr, owner: Meaning) -> list[str]:
+    """The attributes that `getattr` may give. "set" stands for any that a library has."""
+    if type(key) is ast.Constant:
+        return [str(key.value)]
+    if type(owner) is not Own or type(kind_of(owner.value)) is not Instance:
+        return ["set"]
+    classes = filter(is_own_code, type(owner.value).__mro__)
+    held = (
+        x for each in (*map(vars, classes), attributes_of(owner.value)) for x in named(each).items()
+    )
+    return ["set", *(name for name, x in held if callable(x) or type(x) is classmethod)]
 
 
 def _is_pure(value: Any) -> bool:

@@ -12,6 +12,7 @@ import threading
 from argparse import Namespace
 from array import ArrayType
 from collections import UserDict, UserList, deque
+from contextvars import ContextVar
 from csv import DictReader, reader
 from enum import Enum
 from functools import lru_cache, partial
@@ -99,6 +100,8 @@ def _kind(kind: type) -> Kind | None:
         (kind is FunctionType, objects.Function()),
         (issubclass(kind, ModuleType), objects.Module()),
         (issubclass(kind, type), objects.Class()),
+        (issubclass(kind, threading.local), foreign.ThreadLocal()),
+        (kind is ContextVar, foreign.ContextVariable()),
         (has_state_dict(kind), objects.Instance()),
         (is_plain_object and not issubclass(kind, NO_DATA), objects.Instance()),
         (kind is np.random.SeedSequence, foreign.Seeds()),

@@ -1,6 +1,7 @@
 """The parts of those objects of libraries whose place can be seen."""
 
 import gc
+import threading
 import time
 from itertools import islice
 from operator import length_hint
@@ -10,10 +11,11 @@ from typing import Any
 import numpy as np
 
 from samestep.state.outside.frames import yields_before
-from samestep.state.outside.interpreter import CannotSave
+from samestep.state.outside.interpreter import ABSENT, CannotSave
 from samestep.state.outside.kinds import attributes_of, is_a
 from samestep.state.outside.parts import iterators
 from samestep.state.outside.parts.base import FIXED, YIELD, Items, Kind, Parts
+from samestep.state.outside.parts.objects import named, set_item
 from samestep.state.outside.parts.running import LONGEST_SKIP_S
 from samestep.state.outside.saved import Saved
 
@@ -95,3 +97,30 @@ def _inside(value: Any) -> list[Any]:
 class Seeds(Kind):
     def read(self, value: np.random.SeedSequence, saved: Saved) -> Parts:
         return Parts({FIXED: value.n_children_spawned})
+
+
+class ThreadLocal(Kind):
+    """Its parts are what the loop's thread has in it."""
+
+    deletes = True
+
+    def read(self, value: Any, saved: Saved) -> Parts:
+        return Parts(named(_of_this_thread(value)), {"(class)": type(value)})
+
+    def put(self, value: Any, key: str, item: Any) -> None:
+        set_item(_of_this_thread(value), key, item)
+
+
+def _of_this_thread(value: Any) -> Any:
+    return threading.local.__getattribute__(value, "__dict__")
+
+
+class ContextVariable(Kind):
+    def read(self, value: Any, saved: Saved) -> Parts:
+        return Parts({"(value)": value.get(ABSENT)})
+
+    def put(self, value: Any, key: str, item: Any) -> None:
+        if item is not ABSENT:
+            value.set(item)
+        elif value.get(ABSENT) is not ABSENT:
+            raise CannotSave

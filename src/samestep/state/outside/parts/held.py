@@ -10,6 +10,7 @@ import linecache
 import os
 import re
 import stat
+import sys
 import weakref
 from collections.abc import Callable, Collection, Iterator, MutableMapping
 from contextlib import suppress
@@ -51,6 +52,8 @@ _FILLED_BY_READS = "_flags_cache"  # OmegaConf computes it again from its other 
 _CONSTANTS = type, Enum, Pattern, FunctionType, BuiltinFunctionType
 _SET_BY_EACH_CALL, _FIELDS = ("truncation", "padding"), msgspec.json.Decoder(dict[str, msgspec.Raw])
 _WRITE = r"(\[.*\])*( *[-+*/|]?=(?!=)|\.(add|append|extend|pop|remove|update|[a-z]+_)\()"
+_WRITE_IN_PLACE = r"(\[.*\] *[-+*/|]?| *[-+*/|])=(?!=)"
+_PAINTING = "alpha_composite", "paste", "putalpha", "putdata", "putpixel"
 _MOVES = {("os", "read"), ("os", "readv"), ("os", "lseek")}
 
 
@@ -123,6 +126,24 @@ class Descriptor(Named):
         os.lseek(self.find(value), item, os.SEEK_SET)
 
 
+class Picture(Named):
+    """An image of PIL's that the code paints on, or a pen that it has for one."""
+
+    def read(self, value: Stack, saved: Saved) -> Parts:
+        if (image := self._image(value)) is ABSENT:
+            return Parts()
+        return Parts({"(pixels)": (image.mode, image.size, image.tobytes())})
+
+    def put(self, value: Stack, key: str, item: Any) -> None:
+        if item[:2] != ((image := self._image(value)).mode, image.size):
+            raise Gone
+        image.paste(sys.modules["PIL.Image"].frombytes(*item))
+
+    def _image(self, stack: Stack) -> Any:
+        found = self.find(stack)
+        return found._image if is_of(found, "PIL", "ImageDraw") else found
+
+
 class Bar(Named):
     """One that the program advances itself, and whose count it reads. Each epoch may have one."""
 
@@ -191,7 +212,7 @@ def find_held(
         scope = frame.f_globals | variables(frame)
         source = "".join(linecache.getlines(frame.f_code.co_filename))
         for kind, name, value in (*_candidates(scope, names), *_written(scope, names, source)):
-            if id(value) not in seen and _is_all_data(value):
+            if id(value) not in seen and (kind is Picture or _is_all_data(value)):
                 key = f"{_HELD}{'.'.join(name)} in {frame.f_code.co_qualname}"
                 found[key] = kind(depth, name, value)
             seen.add(id(value))
@@ -226,6 +247,8 @@ def _candidates(
             if is_a(owner, ModuleType) and not kind_of(owner):
                 if is_a(item, dict):
                     yield Table, name[: at + 1], item
+            elif is_of(owner, "PIL", "ImageDraw", *["Image"] * (name[at] in _PAINTING)):
+                yield Picture, name[:at], owner
             elif _is_object(owner) and isroutine(getattr_static(type(owner), name[at], None)):
                 yield Object, name[:at], owner
         if is_a(last := _along(scope, name)[-1], MutableMapping) and _is_object(last):
@@ -243,11 +266,14 @@ def _written(
     for name in sorted(set(names)):
         values = _along(scope, name)
         owners = [at for at, x in enumerate(values) if _is_object(x) and not is_ours(x)]
-        if owners and re.search(rf"\b{re.escape('.'.join(name))}{_WRITE}", source):
+        spelled = rf"\b{re.escape('.'.join(name))}"
+        if owners and re.search(spelled + _WRITE, source):
             if containers.is_container(kind_of(values[-1])):
                 yield Written, name, values[-1]
             elif is_a(values[owners[-1]], MutableMapping):
                 yield Object, name[: owners[-1] + 1], values[owners[-1]]
+            elif owners[-1] == len(name) - 1 and re.search(spelled + _WRITE_IN_PLACE, source):
+                yield Object, name, values[-1]
 
 
 def _along(scope: dict[str, Any], name: Dotted) -> list[Any]:

@@ -42,7 +42,7 @@ COUNTERS = enumerate, islice, zip, map  # These may count the steps of a loop th
 OTHER_WRAPPERS = {x for x in vars(itertools).values() if hasattr(x, "__next__")} - LAYOUTS.keys()
 _MOST_WRAPPED = 200  # The objects between a wrapper and the loop, with all that they hold.
 _SIZED = {RANGE, repeat, *SHRINKING, *INDEXED}
-_TAKEN = "(taken)"
+TAKEN = "(taken)"
 
 
 def is_iterator(value: Any) -> bool:
@@ -108,7 +108,13 @@ class Shrinking(Kind):
 
 
 class Wrapper(Kind):
-    """One of `LAYOUTS`. Its numbers are its place, and its other fields are "(0)", "(1)"..."""
+    """One of `LAYOUTS`. Its numbers are its place, and its other fields are "(0)", "(1)"...
+
+    A `zip` fills the same tuple each time if a `for` unpacks it at once, so its items can be read.
+    """
+
+    def __init__(self, *, is_unpacked: bool = False) -> None:
+        self._is_unpacked = is_unpacked
 
     def read(self, value: Any, saved: Saved) -> Parts:
         layout, found = LAYOUTS[type(value)], dict[str, Any]()
@@ -123,8 +129,10 @@ class Wrapper(Kind):
             # It has already taken this step's item from each source that stands before the loop.
             before = list(itertools.takewhile(own.__contains__, found))
             taken = tuple(_last_item(own[key]) for key in before)
+            if self._is_unpacked and type(value) is zip and any(x is UNREADABLE for x in taken):
+                taken = field(value, 2).held[: len(taken)]
             is_known = type(value) is zip and all(x is not UNREADABLE for x in taken)
-            own |= {_TAKEN: taken if is_known else UNREADABLE} if taken else {}
+            own |= {TAKEN: taken if is_known else UNREADABLE} if taken else {}
             sources = (x for key, x in found.items() if " " in key and key in own)
             own |= {} if all(map(_has_a_place, sources)) else {FIXED: UNREADABLE}
         if numbers := [field(value, at).number for at, x in enumerate(layout) if x == "n"]:
@@ -136,7 +144,7 @@ class Wrapper(Kind):
         if key == PLACE:
             self._move(value, item)
             return
-        if key == _TAKEN:
+        if key == TAKEN:
             if type(value) is not zip or any(each is ABSENT for each in item):
                 raise CannotSave
             for index, each in enumerate(item):  # Into the tuple that the `zip` is filling.
