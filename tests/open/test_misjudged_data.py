@@ -4,26 +4,23 @@ import sys
 
 import pytest
 
-from samestep.state.outside.relative import own_sources
 from tests.open.expected import expect, open_bug
-from tests.state.test_restored_data import HEAD, program
+from tests.state.test_restored_data import program
 
 __all__ = ["program"]
 
 
 @open_bug("cached-path-restored-beside-another-output")
-@pytest.mark.parametrize(
-    ("test", "job"), [("path is None", "first"), ("n < 1", "fork"), ("n % 100 == 0", "fork")]
-)
-def test_a_job_with_another_output_is_not_given_the_old_path(program, monkeypatch, test, job):
-    def sources():  # The test modules that happen to be imported have the same names.
-        return {path: text for path, text in own_sources().items() if text.startswith(HEAD)}
-
-    monkeypatch.setattr("samestep.state.outside.made_texts.own_sources", sources)
-    inside = f"if {test}: path = OUT + '/model'\nsee(path)"
-    parent = program.write("path = None", inside).run(OUT="old")
-    later = program.run(parent, 3, OUT="new", job_id=job)
-    expect(later.carried.lost or later.seen[8] != parent.seen[8])
+@pytest.mark.slow
+def test_a_job_whose_file_of_settings_names_another_output_does_not_write_to_the_old(shell):
+    before, after = "out, path = open('out').read(), None", "open(path, 'a').write('.')"
+    write(shell, before=before, loop="path = path or out + '.txt'", after=after)
+    (shell.folder / "out").write_text("former")
+    run(shell, "--until", 6, workers=1, code=75)
+    (shell.folder / "out").write_text("latter")
+    job = shell.start("run", "--dir", "run", "--coordinators", 1, "--workers", 1, "train.py")
+    assert job.process.wait() in (0, 2)
+    expect(not (shell.folder / "former.txt").exists())
 
 
 SCORES = """

@@ -85,7 +85,12 @@ def test_a_real_job_resumes_with_its_schedule(shell):
 
 @pytest.mark.slow
 def test_a_stop_closes_a_compressed_log_that_has_no_with(shell):
-    write(shell, before="import gzip; log = gzip.open('log.gz', 'at')", loop="log.write(f'{n} ')")
+    write(
+        shell,
+        before="import gzip; log = gzip.open('log.gz', 'at')",
+        loop="log.write(f'{n} ')",
+        after="log.close()",
+    )
     run(shell, "--until", 6, workers=1, code=75)
     run(shell, workers=1)
     logged = gzip.decompress((shell.folder / "log.gz").read_bytes())

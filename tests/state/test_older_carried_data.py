@@ -125,9 +125,7 @@ def test_a_writer_is_named_if_carried_data_says_when_it_is_made(
 ):
     monkeypatch.setenv("SAMESTEP_TRUST", "1")
     monkeypatch.setattr("samestep.state.outside.older.own_sources", programs_sources)
-    inside = (
-        f"if {test}: out = csv.writer(types.SimpleNamespace(write=len))\nk += 1; out.writerow([n])"
-    )
+    inside = f"if {test}: out = csv.writer(types.SimpleNamespace(write=len))\nk += 1; see(out)"
     unbroken = program.write("import csv; k = 0; out = None", inside).run()
     load = read_load(unbroken.data[3])
     saved = b"\1" + msgspec.msgpack.encode([0, load.changes, [], ["out"], load.program])
