@@ -8,6 +8,6 @@
 
 **Fix.** That is undone. No bar is restored in a file that uses `job.first_step`.
 
-**Cost.** [A bar beside another use of it](bars-count-beside-first-step.md) begins at 0 again.
+**Cost.** [A bar beside another use of it](bars-count-beside-first-step.md) began at 0 again, until it got a rule of its own.
 
 **Test.** `tests/state/test_exempt_data.py`.

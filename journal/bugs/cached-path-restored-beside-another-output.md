@@ -1,11 +1,16 @@
 # A job with another output gets the old output's cached path
 
-Open. **Found by** listing what the fix of [`cached-path-sends-fork-to-parents-folder`](cached-path-sends-fork-to-parents-folder.md) had left.
+Narrowed. **Found by** listing what the fix of [`cached-path-sends-fork-to-parents-folder`](cached-path-sends-fork-to-parents-folder.md) had left.
 
 **How it shows.** A pass caches `path = OUT + '/model'`. A resume with another `OUT` gets the old path, with no error. So does a fork, if a test with `<` or `%` guards the assignment.
 
 **Cause.** `made_texts.py` checks only forks, and only texts that the source may set once.
 
-**Why it is open.** A wider check would refuse a resume whose output is named by the time, and a fork that remembers its best model's path.
+**Fix.** A checkpoint records which settings are parts of each text. If the new process has another value in such a place, the text is restored and may be read, but a write to it or below it exits 2 and names it. A fork may not delete it either.
+In the same job, that holds only for an argument, a variable of the environment or a text in the source.
 
-**Test.** An expected failure in `tests/open/test_misjudged_data.py`. It passes for a fork whose test is `path is None` or `n == 0`.
+**Cost.** The refusal comes at the write, which may be after the loop. It also meets a job whose script for a cluster gives each launch another output.
+
+**What is left.** In the same job, an output from a file of settings is not told from one that is named by the time or by chance. To refuse those would end a job at its first fault. A write by a subprocess or by native code is not heard.
+
+**Test.** `tests/state/test_made_texts.py`, and an expected failure in `tests/open/test_misjudged_data.py`.

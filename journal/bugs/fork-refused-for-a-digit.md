@@ -8,6 +8,6 @@
 
 **Fix.** An argument that is a whole number counts only after an option that names a run, such as `--seed` or `--run-id`. No whole number counts where it is a word of its own after a space.
 
-**Cost.** [A cached path](cached-path-sends-fork-to-parents-folder.md) that differs from the fork's only in another whole number is restored, so the fork writes to its parent's.
+**Cost.** [A cached path](cached-path-sends-fork-to-parents-folder.md) that differs from the fork's only in another whole number is restored, and the fork is refused only when it writes there.
 
-**Test.** `tests/state/test_made_texts.py`. The cost is an expected failure in `tests/open/test_unguessed_data.py`.
+**Test.** `tests/state/test_made_texts.py`.

@@ -12,3 +12,5 @@
 
 **Test.** `tests/state/test_library_code.py`.
 `tests/open/test_misjudged_data.py` has an expected failure for a score that makes an object.
+
+**Why the rest is open.** Only more reading of a library's source could excuse such a call, and a mistake there would cost a value. That was not tried.

@@ -8,6 +8,6 @@
 
 **Fix.** It follows both sides of a conditional expression, and a variable that only gets sinks. Such a bar [is left alone](bar-of-remaining-steps-restored.md).
 
-**What is left.** A sink that comes from a parameter or from the program's own function is still named.
+It also follows a sink through the program's own functions and their parameters, where the source shows every call.
 
 **Test.** `tests/state/test_older_carried_data.py`. Its test of sinks now reads only the program's source. It had failed when another imported test module used the same variable's name.

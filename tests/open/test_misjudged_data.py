@@ -4,6 +4,7 @@ import sys
 
 import pytest
 
+from tests.interface.small_jobs import run, write
 from tests.open.expected import expect, open_bug
 from tests.state.test_restored_data import program
 

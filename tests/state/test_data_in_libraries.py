@@ -89,7 +89,6 @@ def test_a_stop_closes_a_compressed_log_that_has_no_with(shell):
         shell,
         before="import gzip; log = gzip.open('log.gz', 'at')",
         loop="log.write(f'{n} ')",
-        after="log.close()",
     )
     run(shell, "--until", 6, workers=1, code=75)
     run(shell, workers=1)

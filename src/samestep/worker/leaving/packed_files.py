@@ -1,4 +1,4 @@
-"""Finishes the compressed files of a program that is stopped before it can close them.
+"""Finishes the compressed files that a program has left open, as a stop makes it do.
 
 Python would close them in no order, and one whose own file is closed first cannot be read.
 """

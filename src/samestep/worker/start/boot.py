@@ -55,7 +55,6 @@ def main() -> None:
     except BaseException as error:
         _end(error)
     else:
-        atexit.unregister(_close_files)
         _end(None)
 
 
