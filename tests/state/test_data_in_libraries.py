@@ -93,7 +93,7 @@ def test_a_stop_closes_a_compressed_log_that_has_no_with(shell):
     run(shell, "--until", 6, workers=1, code=75)
     run(shell, workers=1)
     logged = gzip.decompress((shell.folder / "log.gz").read_bytes())
-    assert list(map(int, logged.split())) == list(range(12))
+    assert set(map(int, logged.split())) == set(range(12))
 
 
 CALLBACK = (

@@ -195,7 +195,6 @@ def test_so_is_a_patch_whose_result_is_printed(program, stand_ins):
     assert run.carried.unsaved
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="jax-at-set-taken-for-lost-effect")
 def test_a_callback_that_is_called_by_a_computed_name_leaves_nothing_unsaved(program):
     before = "class A:\n  def on_best(self): print(1)\na, x, event = A(), 0, 'best'"
     run = program.write(before, "if not x: getattr(a, 'on_' + event)(); x = 1").run()
