@@ -8,6 +8,6 @@
 
 **Fix.** `threading.local` and `ContextVar` have parts. An object counts if the loop's code assigns to an item of it, or uses an operator in place. So do the pixels of an image that this code paints or draws on.
 
-**Test.** `tests/state/test_data_in_libraries.py`.
+**Test.** `tests/state/test_hidden_data.py`.
 
 **Cost, and what is left.** Such data now has keepers. A matrix or an image that is changed only under another name, as a function's parameter, is still [unseen](unseen-data-lost-at-resume.md).

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**What is left.** The same test found that a call by a computed name, `getattr(callback, name)()`, is refused in this way. That was not tried, and has an expected failure in the same file.
+**What is left.** The same test found that a call by a computed name, `getattr(callback, name)()`, was refused in this way. [That is mended](optax-hyperparams-taken-for-lost-effect.md).

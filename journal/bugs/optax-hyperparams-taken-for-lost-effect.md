@@ -10,6 +10,6 @@ So was a call by a computed name, as in `getattr(callback, name)()`.
 
 **Fix.** A dict or a list that is reached only through containers is data. A computed name on the program's own object stands for each of its methods.
 
-**Test.** `tests/state/test_data_in_libraries.py`.
+**Test.** `tests/state/test_hidden_data.py`.
 
 **Cost.** Such a call is still refused if any of those methods leaves something unseen.

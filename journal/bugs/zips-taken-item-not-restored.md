@@ -8,6 +8,6 @@
 
 **Fix.** It is read from the tuple that the `zip` is filling, and never counts as a cache.
 
-**Test.** `tests/state/test_data_in_libraries.py`.
+**Test.** `tests/state/test_hidden_data.py`.
 
 **Cost, and what is left.** That needs a `for` that unpacks the `zip` itself. Otherwise, as inside `enumerate`, or with `map`, the item is named as unsaved.
