@@ -11,6 +11,6 @@ In the same job, that holds only for an argument, a variable of the environment 
 
 **Cost.** The refusal comes at the write, which may be after the loop. It also meets a job whose script for a cluster gives each launch another output.
 
-**What is left.** In the same job, an output from a file of settings is not told from one that is named by the time or by chance. To refuse those would end a job at its first fault. A write by a subprocess or by native code is not heard.
+**What is left.** In the same job, an output from a file of settings is not told from one that is named by the time or by chance. To refuse those would end a job at its first fault. A write by a subprocess or by native code other than PyTorch's and safetensors' is not heard.
 
 **Test.** `tests/state/test_made_texts.py`, and an expected failure in `tests/open/test_misjudged_data.py`.

@@ -141,3 +141,34 @@ def test_a_count_may_decide_a_write_to_optaxs_hyperparams(shell):
     run(shell, "--until", 6, workers=1, code=75)
     shell.run("fork", "run", "--at", 6, "--dir", "fork")
     assert result(run(shell, folder="fork", workers=1)) == result(run(shell, workers=1))
+
+
+@pytest.mark.parametrize("value", ["state['w'].copy()", "n", "len(rows)", "g()", "rng.random()"])
+def test_a_cache_of_what_changes_is_restored_or_named(program, value):
+    before = "rows = []; rng = random.Random(0)\ndef g(): return state['lr']\n"
+    before += "@functools.{}\ndef f(k): return " + value
+    inside = "rows.append(n); see(f(n // 2))"
+    program.write(before.format("cache"), inside).assert_resumes()
+    assert program.write(before.format("lru_cache(2)"), inside).run().carried.unsaved == ("f",)
+
+
+@pytest.mark.parametrize("cache", ["cache", "lru_cache(2)"])
+def test_the_cache_of_a_pure_function_is_no_data(program, cache):
+    value = "np.random.default_rng(n).random(size), threading.Lock()"
+    before = f"size = 3\n@functools.{cache}\ndef f(n): return {value}"
+    program.write(before, "see(f(n // 2)[0])").assert_resumes()
+    assert program.run().data[8] == b""
+
+
+@pytest.mark.slow
+def test_the_step_functions_cache_may_read_the_state(shell):
+    before = """
+    import functools
+    @functools.lru_cache(4)
+    def mask(k): return np.ones(len(state["w"]))
+    gradient = lambda part: {"g": mask(part.step // 2) * len(part.ids)}
+    """
+    write(shell, before=before)
+    run(shell, "--until", 6, code=75)
+    shell.run("fork", "run", "--at", 6, "--dir", "fork")
+    assert result(run(shell, folder="fork", workers=1)) == 12

@@ -1,5 +1,7 @@
 """A fork with another output is not given a path that leads to its parent's."""
 
+from importlib.util import find_spec
+
 import pytest
 
 from tests.interface.small_jobs import run, write
@@ -98,12 +100,15 @@ APPEND = "open(path, 'a').write('.')"
     [
         ("run", "--out", "old", "new", "path is None", APPEND),
         ("fork", "--out", "old", "new", "step.number < 1", "os.replace('spare', path)"),
+        ("fork", "--out", "old", "new", "step.number < 1", "import torch; torch.save(1, path)"),
         ("fork", "--epochs", 2, 4, "step.number % 100 == 0", APPEND),
     ],
 )
 def test_nothing_is_written_to_the_path_of_a_former_setting(
     shell, folder, option, old, new, test, export
 ):
+    if "torch" in export and not find_spec("torch"):
+        pytest.skip("torch is not installed")
     _stop_with_a_path(shell, f"if {test}: path = f'model-{{out}}'", export, option, old)
     (shell.folder / "spare").touch()
     job = _run_with(shell, folder, option, new)

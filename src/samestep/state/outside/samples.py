@@ -19,7 +19,7 @@ from samestep.device.arrays import on_device
 from samestep.state.digest import array_digest
 from samestep.state.jax import values as jax
 from samestep.state.outside.kinds import attributes_of, is_a
-from samestep.state.outside.parts import containers, kind_of, objects
+from samestep.state.outside.parts import containers, foreign, kind_of, memos, objects
 from samestep.state.outside.parts.base import BASES, Elements, Items
 from samestep.state.outside.parts.tables import Cells, is_table
 from samestep.state.outside.plain import NOT_PLAIN, plain_node
@@ -35,6 +35,8 @@ _NO_FILE = b"[", b"/memfd:", b"/dev/zero"
 _SCALARS = type(None), bool, int, float, str, bytes
 _address = object.__hash__  # `id` would call the audit hooks, which are Python code.
 _CODE = objects.Class, objects.Function, objects.Module, objects.Globals
+# Stored samples lack what lies in these.
+_CLOSED = memos.Memo, foreign.ThreadLocal, foreign.ContextVariable
 
 
 def _packed(scalars: list[Any]) -> bytes:
@@ -114,7 +116,7 @@ class Sampler:
 
     def _inside(self, value: Any) -> dict[str, Any] | None:
         kind = kind_of(value)
-        if kind is None or type(kind) in _CODE or self.saved.holds(value):
+        if kind is None or type(kind) in _CODE + _CLOSED or self.saved.holds(value):
             return None
         if type(kind) is objects.Instance and not hasattr(type(value), "state_dict"):
             return attributes_of(value)

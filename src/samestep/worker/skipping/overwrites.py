@@ -120,6 +120,7 @@ class Overwrites:
     @contextmanager
     def _saving(self, *arguments: object) -> Iterator[None]:
         for each in arguments:
+            sys.audit(audit.NATIVE_WRITE, each)
             self._keep(each, in_place=True)
         yield
 
