@@ -119,11 +119,32 @@ def test_a_job_goes_on_after_a_flipped_bit(shell, when, bit, balance):
     assert "samestep_suspects 1.0" in shell.run("metrics", "--dir", "run").out
 
 
-def test_two_machines_that_differ_from_three_are_both_named(shell):
-    loop = "if n == 11 and rank > 2 and once(f'flipped{rank}'): flip(state['w'], rank)"
+@pytest.mark.parametrize("lasting", [(), (4,), (3, 4)])
+def test_three_sound_machines_outvote_two_faulty_ones(shell, lasting):
+    loop = f"""
+        if n == 11 and rank > 2 and is_first:
+            once(f"{{machine}}-{{rank}}")
+        for bit in (3, 4) if is_first else {lasting}:
+            if n >= 11 and os.path.exists(f"{{machine}}-{{bit}}"):
+                flip(state["w"], bit)
+    """
+    job = Job(shell, "--min-machines", 3, machines=5, loop=loop)
+    assert model(job.run()) == job.sound_model()
+    assert sorted(job.suspects()) == [(f"agent-{x}", "state", x in lasting) for x in (3, 4)]
+
+
+def test_flips_that_follow_two_ranks_are_the_programs(shell):
+    job = Job(shell, machines=5, loop="if n == 11 and job.rank > 2: flip(state['w'], job.rank)")
+    assert "the cause is the program" in job.run(code=4).messages[-1]
+    assert job.suspects() == []
+
+
+@pytest.mark.parametrize("bit", ["3", "rank + 27"])  # Alike, or a flip beside a change of sign.
+def test_two_machines_that_differ_from_three_are_both_named(shell, bit):
+    loop = f"if n == 11 and rank > 2 and is_first: flip(state['w'], {bit})"
     job = Job(shell, machines=5, loop=loop)
     halted = job.with_fault(code=4)
-    assert sorted(re.findall(r"agent-(\d)\)", halted.messages[-1])) == ["3", "4"]
+    assert set(re.findall(r"agent-(\d)\)", halted.messages[-1])) == {"3", "4"}
     assert model(job.fork_from(halted)) == job.sound_model()
 
 

@@ -4,7 +4,7 @@ import re
 
 import pytest
 
-from tests.interface.small_jobs import result, run, status, write
+from tests.interface.small_jobs import result, run, write
 from tests.open.expected import expect, open_bug
 
 pytestmark = pytest.mark.slow
@@ -71,20 +71,3 @@ def test_the_fork_after_a_failed_proof_lies_before_a_lasting_fault(shell, audit)
     (fork,) = re.findall(r"`samestep (fork [^`]*)`", halted.messages[-1])
     shell.run(*fork.replace("RUN", "run").replace("NEW", "fork").split())
     assert result(run(shell, folder="fork")) == 12
-
-
-@open_bug("suspect-halts-a-later-replay")
-def test_a_suspect_that_errs_again_in_a_replay_is_kept_out(shell):
-    before = """
-    machine, rows = f"machine-{os.getppid()}", []
-    if os.environ["RANK"] == "2" and once("chosen"):
-        once(machine)
-    gradient = lambda part: {"g": np.ones(2) * (1 + (part.step > 70 and os.path.exists(machine)))}
-    """
-    # All ranks keep rows, so the suspect's return causes a replay. The job cannot end before it.
-    write(shell, before=before, loop="rows.append(n)", after="print(rows)", steps=10**7)
-    job = shell.start(*JOB[:-1], "--audit", 1, "train.py")
-    shell.until(lambda: job.process.poll() is not None or job.err.count("had a wrong slot") > 1)
-    assert job.process.poll() in (None, 4), job.err
-    (suspect,) = status(shell)["suspects"]
-    expect(suspect["kept_out"])

@@ -528,6 +528,11 @@ class Finding(Record, frozen=True, tag=21):
     is_final: bool = False  # The machine is kept out for the rest of the run.
     gap: int = 0  # How far its state's digests were from the others', if known. See `state.flips`.
     piece: int | None = None  # The one that has the gap, if that is not the state's.
+    others: "tuple[Finding, ...]" = ()  # The machines that were outvoted together with it.
+
+    @property
+    def each(self) -> "tuple[Finding, ...]":
+        return self, *self.others
 
 
 class Claim(Record, frozen=True):

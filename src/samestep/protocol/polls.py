@@ -19,17 +19,23 @@ class Poll:
         self._ours = ours
         self.since.update(ballots.since)
         if ours != theirs:
-            self.dissent.update(dict.fromkeys(ballots.since, _whole(theirs)))
+            self.dissent.update(dict.fromkeys(ballots.since, whole(theirs)))
         self.dissent.update(ballots.dissent)
 
     def odd_ranks(self) -> set[int]:
         """Those that lack the commonest digests."""
         if not self.dissent:
             return set()
-        digests = dict.fromkeys(self.since, _whole(self._ours)) | self.dissent
-        ((commonest, _),) = Counter(digests.values()).most_common(1)
-        return {rank for rank, digest in digests.items() if digest != commonest}
+        commonest = self.commonest()
+        return {rank for rank, digest in self.digests().items() if digest != commonest}
+
+    def commonest(self) -> int:
+        return Counter(self.digests().values()).most_common(1)[0][0]
+
+    def digests(self) -> dict[int, int]:
+        """By rank."""
+        return dict.fromkeys(self.since, whole(self._ours)) | self.dissent
 
 
-def _whole(digests: Mapping[str, int]) -> int:
+def whole(digests: Mapping[str, int]) -> int:
     return digest_of(sorted(digests.items()))

@@ -49,23 +49,18 @@ class SuspectRecord:
         return any(not each.what.is_work for each in self.in_review)
 
     @property
-    def unexplained(self) -> Finding | None:
-        """The wrong state or piece in review, unless its machine was wrong under two ranks."""
+    def unexplained(self) -> list[Finding]:
+        """The wrong states and pieces in review, but for machines found under two ranks."""
         faulty = {each.machine.home for each in self.in_review if each.is_final}
-        states = (each for each in self.in_review if not each.what.is_work)
-        return next((each for each in states if each.machine.home not in faulty), None)
+        return [x for x in self.in_review if not (x.what.is_work or x.machine.home in faulty)]
 
     @property
-    def gap(self) -> int:
-        found = self.unexplained
-        return found.gap if found and found.piece is None else 0
+    def gaps(self) -> tuple[int, ...]:
+        return tuple(each.gap for each in self.unexplained if each.piece is None)
 
     @property
     def piece_gaps(self) -> tuple[tuple[int, int], ...]:
-        found = self.unexplained
-        return (
-            ((found.piece, found.gap),) if found and found.piece is not None and found.gap else ()
-        )
+        return tuple((x.piece, x.gap) for x in self.unexplained if x.piece is not None and x.gap)
 
     @property
     def doubts_holder(self) -> bool:
@@ -84,12 +79,14 @@ class SuspectRecord:
             case Tie():
                 self.tie, self._found_in = entry, self._view
             case Finding():
-                home = entry.machine.home
-                self.latest[home], self.tie, self._found_in = entry, None, self._view
-                self.counts[home] += 1
-                self.of_run.add(home)
-                self.kept_out.update([home] * entry.is_final)
-                self.in_review.append(entry)
+                self.tie, self._found_in = None, self._view
+                for each in reversed(entry.each):  # The last in review is a whole entry.
+                    home = each.machine.home
+                    self.latest[home] = each
+                    self.counts[home] += 1
+                    self.of_run.add(home)
+                    self.kept_out.update([home] * each.is_final)
+                    self.in_review.append(each)
             case Halt(acquits=True):
                 settled = (x for x in self.latest.values() if x not in self.in_review)
                 self.latest = {each.machine.home: each for each in settled if each.is_final}

@@ -1,7 +1,7 @@
 """Merges the votes on one attempt at a step. Neither their order nor a repeat changes the tally."""
 
 from collections import Counter, defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 
 from msgspec.structs import replace
 
@@ -25,7 +25,7 @@ from samestep.core.reduce.spec import Name
 from samestep.core.reduce.tree import Spans
 from samestep.core.reduce.work import describe_difference
 from samestep.protocol.halt import MustHalt, left_early
-from samestep.protocol.polls import Poll
+from samestep.protocol.polls import Poll, whole
 
 
 class Tally:
@@ -49,7 +49,7 @@ class Tally:
         self.audits: dict[int, Report] = {}
         self.difference = ""  # See `Vote`. The step cannot pass, but the votes are still counted.
         self.differs_plainly = False
-        self.gaps: frozenset[int] = frozenset()
+        self._totals: dict[int, int] = {}
         self._polls: defaultdict[str, Poll] = defaultdict(Poll)
         self._piece_digests: dict[int, int] = {}
         self._ranks: dict[str, int] = {}
@@ -60,7 +60,7 @@ class Tally:
             return
         self.difference = self.difference or vote.difference
         self.differs_plainly |= vote.differs_plainly
-        self.gaps |= vote.gaps
+        self._totals.update(vote.totals)
         if vote.findings != self._last_merged:
             self._merge(vote.findings, vote.ranks)
         for field, ballots in vote.ballots.items():
@@ -149,7 +149,7 @@ class Tally:
             ballots={field: Ballots(x.since, x.dissent) for field, x in self._polls.items()},
             difference=self.difference,
             differs_plainly=self.differs_plainly,
-            gaps=self.gaps,
+            totals=self._totals,
             admitted_at=self.admitted_at,
             audits=self.audits,
         )
@@ -174,7 +174,16 @@ class Tally:
     def odd_ranks(self) -> set[int]:
         return set[int]().union(*(poll.odd_ranks() for poll in self._polls.values()))
 
-    def gap_of(self, piece: int) -> int:
+    def gap_of_ranks(self, odd: Collection[int]) -> int:
+        """Their `Finding.gap`, or zero unless they have just one."""
+        gaps = set[int]()
+        for poll in self._polls.values():
+            sound = self._totals.get(poll.commonest(), 0)
+            for rank in poll.since.keys() & odd:
+                gaps |= _gap(sound, self._totals.get(poll.digests()[rank], 0))
+        return gaps.pop() if len(gaps) == 1 else 0
+
+    def gap_of_piece(self, piece: int) -> int:
         """The `Finding.gap` between its copies, or zero unless there are just two kinds."""
         assert self.pieces is not None
         digests = {held[piece] for held in self.pieces.digests.values() if piece in held}
@@ -239,8 +248,9 @@ class Tally:
             state, weights = ours.state or theirs.state, ours.weights or theirs.weights
             self._ranks = ranks | self._ranks
             self.differs_plainly |= len({ours.plain, theirs.plain} - {0}) > 1
-            self.gaps |= _gap(ours.total, theirs.total)
-            self.gaps |= _gap(sum(ours.weights.values()), sum(theirs.weights.values()))
+            for each in ours, theirs:
+                self._totals[whole(each.state)] = each.total
+                self._totals[whole(each.weights)] = sum(each.weights.values()) % 2**64
             plain, total = ours.plain or theirs.plain, ours.total or theirs.total
             self.findings = replace(ours, state=state, weights=weights, plain=plain, total=total)
             return

@@ -238,13 +238,13 @@ class SelfCheck:
         work: dict[str, int] | None = None,
         *,
         computed: Callable[[], bool] = bool,
-        gap: int = 0,
+        gaps: Sequence[int] = (),
     ) -> Findings:
         """What this worker reports with its vote on a step.
 
         `now` has the state's digests as the loop's pass left it, if they were due. `work` has the
         digests for a proof. The body may set train or eval mode, so modes are reported only if it
-        has `computed` on some records. For `gap`, see `Go`.
+        has `computed` on some records. For `gaps`, see `Go`.
         """
         names = None if self._names is None else tuple(sorted(self._names))
         if self._carried:
@@ -284,7 +284,7 @@ class SelfCheck:
             state=now.digests,
             plain=now.plain,
             total=now.total,
-            is_flip=bool(gap) and is_one_flip_away(self._values, gap),
+            is_flip=bool(gaps) and all(x and is_one_flip_away(self._values, x) for x in gaps),
             delivered=self._delivered_at_save if self._is_taken else self.delivered,
             nans=now.nans,
             unsaved=self._carried.unsaved if self._carried else (),

@@ -97,7 +97,7 @@ class Directive(Record, frozen=True, tag=True):
     may_save: bool = False  # A replay may have to write this step's checkpoint again.
     plan: SavePlan = SavePlan()  # For `save`.
     step_s: float = 0.0  # See `Go`.
-    gap: int = 0  # Likewise.
+    gaps: tuple[int, ...] = ()  # Likewise.
     piece_gaps: tuple[tuple[int, int], ...] = ()  # Each after its piece. See `SeekFlip`.
     all_try: bool = False  # Every holder of a piece tries its update, since one is a suspect.
     void: bool = False  # At a roll call: this step's results were spoilt, so forget them.
@@ -248,7 +248,7 @@ class Findings(Record, frozen=True):
     keepers: dict[str, Keepers] = field(default_factory=dict)  # By the data's name.
     plain: int = 0  # With `state`, a digest of the parts that are not arrays.
     total: int = 0  # And the sum of the digests of those that are.
-    is_flip: bool = False  # Whether one flipped bit of its state explains `Go.gap`.
+    is_flip: bool = False  # Whether one flipped bit of its state explains each of `Go.gaps`.
     collects: bool = False  # See `Delivered`.
     delivered: int = 0  # As in `Checkpoint`, but zero if this worker had been given no row.
     is_late: bool = False  # See `Checkpoint`.
@@ -293,7 +293,7 @@ class Vote(Record, frozen=True, tag=True):
     ballots: dict[str, Ballots] = field(default_factory=dict)  # For `state` and `weights`.
     difference: str = ""  # How those, or the copies of a piece, differ among these machines,
     differs_plainly: bool = False  # and whether their `Findings.plain` do.
-    gaps: frozenset[int] = frozenset()  # Each `Finding.gap` between two of these ranks.
+    totals: dict[int, int] = field(default_factory=dict)  # Of the arrays, by each ballot's digest.
     audits: dict[int, Report] = field(default_factory=dict)  # By place.
 
 

@@ -61,7 +61,7 @@ class Go(Record, frozen=True, tag=True):
     save: bool = False  # A checkpoint is made of this step's state.
     saves_soon: int = 0  # It is likely to be asked for one of so many shares of its state soon.
     step_s: float = 0.0  # The least that a recent step took, which says how often to digest.
-    gap: int = 0  # At the end of a review, its `Finding.gap`.
+    gaps: tuple[int, ...] = ()  # At the end of a review, each `Finding.gap`.
     self_test: bool = False  # A worker may be restarted after this run.
 
 

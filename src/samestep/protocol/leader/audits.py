@@ -7,6 +7,9 @@
     in that retry, an outvoted machine  a `Finding`         on two, once `suspects` lets it
     in that retry, no clear majority    a halt
 
+A replayed step whose sums are not the ledger's is also run again with every slot on three machines,
+once, since the ledger cannot say whose slot was wrong.
+
 Each step adds the job's fraction of its slots to a credit, and an audit is made once that pays for
 a slot on every worker. All of it follows from the ledger, so a new leader goes on alike. See
 journal/audit.md.
@@ -63,6 +66,8 @@ class Audits:
     def order(self, step: int, *, is_busy: bool) -> Audit | None:
         """For a step that is run. None is sampled if it `is_busy` with new workers."""
         history, record = self._term.history, self._record
+        if step == self._term.inquest and step < history.cursor:
+            return Audit(0, record.turn, is_whole=True, auditors=2)
         if step < history.cursor or history.start is None:
             return None
         if record.doubt:
@@ -79,6 +84,10 @@ class Audits:
         """The entry that takes the place of the step's commit, if any. Raises `MustHalt`."""
         term, record = self._term, self._record
         is_new = term.directive.action is Action.RUN and not term.directive.replayed
+        if term.directive.replayed and tally.step == term.inquest:
+            slots = self._opinions(tally)
+            verdict = verdicts.weigh(slots, {})
+            return None if verdict.blames_program else self._convict(verdict, slots)
         # A proof that fails is settled by a trial.
         if not is_new or tally.dispute or not (tally.audits or record.doubt):
             return None
@@ -184,13 +193,16 @@ class Audits:
         if verdict.blames_program:
             first = next(iter(before.values()))
             raise self._halt(first, " A third opinion did not single out a machine.")
+        return self._convict(verdict, now | before)
+
+    def _convict(self, verdict: verdicts.Verdict, slots: dict[int, list[Said]]) -> Finding | None:
+        findings = []
         for machine, slot in verdict.outvoted.items():
-            said = before.get(slot) or now[slot]
-            other = next(each for each in said if each[0] != machine)
+            other = next(each for each in slots[slot] if each[0] != machine)
             reason = self._difference([(machine, other[1]), other])
             sound_at = self._record.sound_at_of(machine)
-            return suspects.convict(self._term, machine, Wrong.SLOT, sound_at, reason)
-        return None
+            findings.append(suspects.convict(self._term, machine, Wrong.SLOT, sound_at, reason))
+        return suspects.together(self._term, findings) if findings else None
 
     def _halt(self, said: list[Said], remark: str) -> MustHalt:
         machines = (*self._view.machines, *(machine for machine, _ in said))
@@ -209,6 +221,24 @@ class Audits:
             "hardware is faulty, or the step function is not deterministic, or depends on its rank "
             "or on something that is missing from `state`. `--audit 0` turns audits off."
         )
+
+
+def opens_inquest(term: Term, view: View) -> bool:
+    """Call if a step's results are not the recorded ones. Returns whether it is to run again.
+
+    Other bits on another rank show a fault only where any worker may compute any slot. In a trial
+    they are a restarted worker's, so the program is their likely cause, unless a suspect is there.
+    """
+    history, policy, step = term.history, term.roster.policy, term.directive.step
+    slots_move = policy.pool or term.balances if policy.audit is None else policy.audit > 0
+    is_possible = slots_move and len(view.machines) >= 3 and policy.recover is not Recover.ORIGIN
+    is_possible &= not history.trial or any(
+        x.home in history.suspects.latest for x in view.machines
+    )
+    if not is_possible or history.edited or step >= history.cursor or step == term.inquest:
+        return False
+    term.inquest, term.directive = step, replace(term.directive, void=True)
+    return True
 
 
 def extra_work(term: Term) -> float:

@@ -12,6 +12,7 @@ from samestep.core.order.steps import slots_at
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.layout import among_contributors
 from samestep.protocol.leader import (
+    audits,
     carried,
     departures,
     odd_states,
@@ -111,8 +112,12 @@ def close_step(
         return found
     if mismatch and (halt := suspects.spoilt(history, step, mismatch)):
         raise halt
+    if mismatch and audits.opens_inquest(term, view):
+        return EndOfView(f"to compute step {step} on three machines, since {mismatch}")
     if mismatch:
         raise proofs.refuted(history, step, mismatch, term.member_heartbeats, in_results=True)
+    if step == term.inquest:
+        term.inquest = None
     if step < history.cursor:
         return REPLAYED
     if term.delivery.taken:

@@ -1,4 +1,4 @@
-"""Finds the one machine whose state, or whose copy of a piece, is unlike the others'.
+"""Finds the few machines whose state, or the one whose copy of a piece, is unlike the others'.
 
 Each function raises `MustHalt` if no such machine explains the difference. `suspects` says what
 becomes of one that does.
@@ -44,25 +44,29 @@ def _judge(term: Term, view: View, tally: Tally) -> Finding | Tie:
     seats = _seats(view)
     machines = {seats[rank] for rank in odd}
     others = {seats[rank] for rank in tally.compared_ranks()} - machines
-    if 1 < len(machines) < len(others):
-        names = " and ".join(sorted(f"{each.address} ({each.home})" for each in machines))
-        raise MustHalt(
-            Exit.NOT_REPRODUCIBLE,
-            f"{tally.difference} The machines at {names} differ from the other {len(others)}.",
-        )
-    if len(machines) > 1 or len(others) < LEAST_MACHINES - 1:
+    if len(others) <= len(machines):
         raise MustHalt(Exit.NOT_REPRODUCIBLE, tally.difference)
-    machine = machines.pop()
-    sound_at, difference, doubt = _weigh(term, view, tally.difference, odd, tally.since)
+    difference = tally.difference
+    ranks = {x: {rank for rank in odd if seats[rank] == x} for x in view.machines if x in machines}
+    gaps = {machine: tally.gap_of_ranks(ranks[machine]) for machine in ranks}
+    if len(machines) > 1:
+        names = " and ".join(sorted(f"{each.address} ({each.home})" for each in machines))
+        difference += f" The machines at {names} differ from the other {len(others)}."
+    if len({*gaps.values()}) < len(machines):  # No two faults are alike.
+        raise MustHalt(Exit.NOT_REPRODUCIBLE, difference)
+    sound_at, difference, no_twin = _weigh(term, view, difference, odd, tally.since)
     # Workers that have all just been restored may all lack the same data, so they confirm nothing.
     is_tried = any(at < sound_at or not at for rank, at in tally.since.items() if rank not in odd)
-    is_relapse = is_tried and machine.home in term.history.suspects.latest
-    doubt = _RANK_0 if 0 in odd else doubt * (not is_relapse)
-    doubt = _PLAIN if tally.differs_plainly else doubt
-    finding = suspects.convict(
-        term, machine, Wrong.STATE, sound_at, difference, odd_ranks=odd, doubt=doubt
-    )
-    return replace(finding, gap=min(tally.gaps)) if len(tally.gaps) == 1 else finding
+    findings = []
+    for machine, own in ranks.items():
+        is_relapse = is_tried and machine.home in term.history.suspects.latest
+        doubt = _RANK_0 if 0 in own else no_twin * (not is_relapse)
+        doubt = _PLAIN if tally.differs_plainly else doubt
+        finding = suspects.convict(
+            term, machine, Wrong.STATE, sound_at, difference, odd_ranks=own, doubt=doubt
+        )
+        findings.append(replace(finding, gap=gaps[machine]))
+    return suspects.together(term, findings)
 
 
 def judge_misfit(term: Term, view: View, heartbeat: Heartbeat, since: Mapping[int, int]) -> Tie:
@@ -108,13 +112,13 @@ def _judge_pieces(term: Term, view: View, tally: Tally) -> Finding | Tie:
     if len(split[piece]) == 2:
         claims = [*split[piece].items()]
         tie = _tie(term, view, tally.step, piece, claims, tally.difference, tally.since, False)
-        return replace(tie, gap=tally.gap_of(piece))
+        return replace(tie, gap=tally.gap_of_piece(piece))
     if len(odd) > 1:
         raise MustHalt(Exit.NOT_REPRODUCIBLE, tally.difference)
     ranks = [rank for rank, machine in enumerate(_seats(view)) if machine in odd]
     sound_at, difference, doubt = _weigh(term, view, tally.difference, ranks, tally.since)
     finding = suspects.convict(term, odd.pop(), Wrong.PIECE, sound_at, difference, doubt=doubt)
-    return replace(finding, gap=tally.gap_of(piece), piece=piece)
+    return replace(finding, gap=tally.gap_of_piece(piece), piece=piece)
 
 
 def _alone(digests: Mapping[Machine, int]) -> set[Machine]:

@@ -576,7 +576,7 @@ class Running:
             self_test=step == self._self_test_step,
             past=history.past,
             step_s=history.step_s,
-            gap=history.suspects.gap if step == history.cursor else 0,
+            gaps=history.suspects.gaps if step == history.cursor else (),
             piece_gaps=history.suspects.piece_gaps if step == history.cursor else (),
             all_try=history.suspects.doubts_holder,
             written=history.written,

@@ -65,7 +65,7 @@ def convict(
                 f"it, and go on with {fork_command(other.sound_at)}."
             )
     is_moved = own is not None and own.rank not in ranks
-    is_crowded = 2 * len(known.of_run | {machine.home}) >= max(len(term.members), 3)
+    is_crowded = _is_crowded(term, [machine])
     doubt = doubt or _CROWDED * is_crowded or _UNMOVED * (own is not None and not is_moved)
     is_final = is_moved and not doubt
     if known.in_review and not is_final:
@@ -76,11 +76,23 @@ def convict(
     return Finding(machine, min(odd), step, what, sound_at, difference, date, doubt, is_final)
 
 
+def together(term: Term, findings: Sequence[Finding]) -> Finding:
+    """One entry for all that were outvoted at a step, since an entry ends the view."""
+    if _is_crowded(term, [each.machine for each in findings]):
+        findings = [replace(x, doubt=x.doubt or _CROWDED, is_final=False) for x in findings]
+    return replace(findings[0], others=tuple(findings[1:]))
+
+
+def _is_crowded(term: Term, machines: Sequence[Machine]) -> bool:
+    homes = term.history.suspects.of_run.union(each.home for each in machines)
+    return 2 * len(homes) >= max(len(term.members), 3)
+
+
 def story(entry: Finding | Tie) -> str:
     if isinstance(entry, Tie):
         who = " and ".join(dict.fromkeys(each.machine.address for each in entry.claims))
         return f"piece {entry.piece} came out in two ways on {who} at step {entry.step}"
-    who = f"the machine at {entry.machine.address} ({entry.machine.home})"
+    who = " and ".join(f"the machine at {x.machine.address} ({x.machine.home})" for x in entry.each)
     return f"{who} had a wrong {entry.what} at step {entry.step}"
 
 
@@ -98,7 +110,7 @@ def reason_to_keep_out(history: History, machine: Machine) -> str:
 
 
 def reseated(history: History, machines: tuple[Machine, ...]) -> tuple[Machine, ...]:
-    """Moves each suspect off the rank under which it was found.
+    """Moves each suspect off the rank under which it was found, and those found with it.
 
     The first place is the last resort, since a difference on rank 0 is always in doubt. The last
     place comes just before it, since the self-test restarts a worker there.
@@ -106,7 +118,9 @@ def reseated(history: History, machines: tuple[Machine, ...]) -> tuple[Machine, 
     latest, row = history.suspects.latest, list(machines)
 
     def is_unmoved(machine: Machine, row: Sequence[Machine]) -> bool:
-        return machine.home in latest and latest[machine.home].rank in _ranks(machine, row)
+        own = latest.get(machine.home)
+        found = (each for each in latest.values() if own and each.step == own.step)
+        return any(each.rank in _ranks(machine, row) for each in found)
 
     for machine in machines if latest else ():
         for place in [*range(1, len(row)), 0] if is_unmoved(machine, row) else ():
@@ -157,8 +171,11 @@ def widened(term: Term) -> Finding | None:
     is_explained = any(each.what.is_work or each.sound_at < step for each in findings)
     if not findings or is_explained or history.is_unproven or history.suspects.tie:
         return None
-    sound_at = min(history.audits.sound_at_of(findings[-1].machine), step)
-    return replace(findings[-1], step=step, what=Wrong.SLOT, sound_at=sound_at)
+    wider = []
+    for each in findings[-1].each:
+        sound_at = min(history.audits.sound_at_of(each.machine), step)
+        wider.append(replace(each, step=step, what=Wrong.SLOT, sound_at=sound_at, others=()))
+    return replace(wider[0], others=tuple(wider[1:]))
 
 
 def spoilt(history: History, step: int, mismatch: str) -> MustHalt | None:
@@ -187,9 +204,11 @@ def require_certainty(history: History, since: Mapping[int, int], *, is_flip: bo
     if not history.suspects.in_review:
         return
     first, last = history.suspects.in_review[0], history.suspects.in_review[-1]
-    sound_at, doubt = history.suspects.sound_at or 0, last.doubt
-    if not (last.what.is_work or last.is_final or since.get(last.rank, inf) <= sound_at):
-        doubt = doubt or f"no worker ran all of it as rank {last.rank}"
+    sound_at, doubt = history.suspects.sound_at or 0, ""
+    for each in {each.machine.home: each for each in history.suspects.in_review}.values():
+        doubt = doubt or each.doubt
+        if not (each.what.is_work or each.is_final or since.get(each.rank, inf) <= sound_at):
+            doubt = doubt or f"no worker ran all of it as rank {each.rank}"
     if history.suspects.compares_states and max(history.evaluations, default=0) > sound_at:
         doubt = doubt or "no replay repeats the evaluation that the machine had a part in"
     if history.suspects.unexplained and not is_flip:

@@ -63,6 +63,7 @@ class Term:
         self.sharing = Sharing.WORKS
         self.lacks: set[str] = set()  # See `Checkpoint`.
         self.matches_at: int | None = None  # The last step that was held up for a survivor's sake.
+        self.inquest: int | None = None  # A replayed step that has differed. See `audits`.
         self.commit_us = 0  # How long the ledger took over the last entry.
         self.take_members()
 

@@ -138,8 +138,8 @@ class Assignments:
             may_save = directive.save or (
                 directive.check and (directive.may_save or not directive.replayed)
             )
-            step_s, gap = directive.step_s, directive.gap
-            go = Go(self._runs, assignment, check, is_new, save=may_save, step_s=step_s, gap=gap)
+            step_s, gaps = directive.step_s, directive.gaps
+            go = Go(self._runs, assignment, check, is_new, save=may_save, step_s=step_s, gaps=gaps)
             if directive.self_test:
                 go = replace(go, self_test=True)
             if stands_in:

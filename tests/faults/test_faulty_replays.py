@@ -1,0 +1,57 @@
+"""A machine computes a wrong slot in a replay. The program plants that, by machine."""
+
+import pytest
+
+from tests.faults.test_wrong_states import UNTIMED, Job, model
+from tests.interface.small_jobs import status, write
+
+pytestmark = pytest.mark.slow
+
+
+def stopped(shell, factor):
+    Job(shell, "--until", 6, factor=factor).run(code=75)
+    return Job(shell, "--audit", 1, "--min-machines", 3, "--spares", 1, factor=factor)
+
+
+def test_a_machine_that_is_wrong_in_a_resumes_replay_is_outvoted(shell):
+    job = stopped(shell, "1.5 if step.number == 5 and is_faulty() else 1")
+    assert model(job.with_fault()) == job.sound_model()
+    assert [what for _, what, _ in job.suspects()] == ["slot"]
+
+
+def test_a_slot_that_is_wrong_once_in_a_replay_is_computed_again(shell):
+    job = stopped(shell, "1.5 if is_faulty() and once('erred') else 1")
+    assert model(job.with_fault()) == job.sound_model()
+    assert (shell.folder / "erred").exists() and not job.suspects()
+
+
+def test_a_replay_that_differs_on_every_machine_halts_the_job(shell):
+    job = stopped(shell, "1.5 if os.path.exists('faulty') else 1")
+    assert "step 5: the replay gave other bits" in job.with_fault(code=4).messages[-1]
+    assert not job.suspects()
+
+
+def test_a_suspect_that_errs_again_in_a_replay_is_kept_out(shell):
+    before = """
+    machine, rows = f"machine-{os.getppid()}", []
+    if os.environ["RANK"] == "2" and once("chosen"):
+        once(machine)
+    gradient = lambda part: {"g": np.ones(2) * (1 + (part.step > 70 and os.path.exists(machine)))}
+    """
+    # All ranks keep rows, so the suspect's return causes a replay. The job cannot end before it.
+    write(shell, before=before, loop="rows.append(n)", after="print(rows)", steps=10**7)
+    options = "--coordinators", 1, "--machines", 3, "--audit", 1, *UNTIMED
+    job = shell.start("run", "--dir", "run", *options, "train.py")
+    shell.until(lambda: job.process.poll() is not None or job.err.count("had a wrong slot") > 1)
+    assert job.process.poll() is None, job.err
+    (suspect,) = status(shell)["suspects"]
+    assert suspect["kept_out"]
+    shell.run("stop", "--dir", "run")
+    job.ends_with(75)
+
+
+def test_two_machines_with_wrong_slots_in_one_step_both_become_suspects(shell):
+    factor = "1 + rank * (step.number == 5 and rank in (1, 4) and is_first)"
+    job = Job(shell, "--audit", 1, machines=6, factor=factor)
+    assert model(job.run()) == job.sound_model()
+    assert sorted(job.suspects()) == [(f"agent-{x}", "slot", False) for x in (1, 4)]
