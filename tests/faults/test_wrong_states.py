@@ -28,7 +28,8 @@ is_faulty = lambda: os.path.exists(machine)
 is_first = once(f"began-{{rank}}")
 state = dict(w=np.ones({size}, np.float32), n=0)
 if {sharded}:
-    first = lambda piece: dict(m=np.ones_like(piece.weights), seen=np.ones(1, np.float32))
+    small = dict(seen=np.ones(1, np.float32), idle=np.ones(2, np.float32))
+    first = lambda piece: dict(m=np.ones_like(piece.weights), **small)
     state["weights"] = weights = {{f"w{{x}}": np.ones(1 << 18, np.float32) for x in range(4)}}
     state["moments"] = moments = samestep.Sharded(weights, first, copies={copies})
 
@@ -280,7 +281,7 @@ def test_a_change_that_the_program_makes_once_in_one_holders_piece_stops_the_job
 
 
 def test_a_flip_in_a_piece_is_recognized_after_the_last_update(shell):
-    update = "if (n, rank) == (13, 2) and is_first: flip(piece.state['seen'], 1)"
+    update = "if (n, rank) == (13, 2) and is_first: flip(piece.state['idle'], 20)"
     job = Job(shell, machines=4, sharded=True, update=update)
     assert model(job.run()) == job.sound_model()
     assert job.suspects() == [("agent-2", "piece", False)]

@@ -528,6 +528,7 @@ class Finding(Record, frozen=True, tag=21):
     is_final: bool = False  # The machine is kept out for the rest of the run.
     gap: int = 0  # How far its state's digests were from the others', if known. See `state.flips`.
     piece: int | None = None  # The one that has the gap, if that is not the state's.
+    is_slight: bool = False  # Whether that piece differed by too little for a program to mean it.
     others: "tuple[Finding, ...]" = ()  # The machines that were outvoted together with it.
 
     @property
@@ -552,6 +553,7 @@ class Tie(Record, frozen=True, tag=22):
     difference: str
     doubt: str
     gap: int = 0
+    is_slight: bool = False
 
 
 Entry = (

@@ -52,7 +52,8 @@ class SuspectRecord:
     def unexplained(self) -> list[Finding]:
         """The wrong states and pieces in review, but for machines found under two ranks."""
         faulty = {each.machine.home for each in self.in_review if each.is_final}
-        return [x for x in self.in_review if not (x.what.is_work or x.machine.home in faulty)]
+        wrong = (each for each in self.in_review if not (each.what.is_work or each.is_slight))
+        return [each for each in wrong if each.machine.home not in faulty]
 
     @property
     def gaps(self) -> tuple[int, ...]:

@@ -183,12 +183,15 @@ class Tally:
                 gaps |= _gap(sound, self._totals.get(poll.digests()[rank], 0))
         return gaps.pop() if len(gaps) == 1 else 0
 
-    def gap_of_piece(self, piece: int) -> int:
-        """The `Finding.gap` between its copies, or zero unless there are just two kinds."""
+    def gaps_of_piece(self, piece: int) -> tuple[int, int]:
+        """Between its copies' `Totals`. Both are zero unless there are just two kinds of copy."""
         assert self.pieces is not None
         digests = {held[piece] for held in self.pieces.digests.values() if piece in held}
-        totals = [self.pieces.totals.get(digest, 0) for digest in digests]
-        return min(_gap(*totals), default=0) if len(totals) == 2 else 0
+        if len(digests) != 2 or not digests <= self.pieces.totals.keys():
+            return 0, 0
+        one, other = (self.pieces.totals[digest] for digest in digests)
+        words = abs(one.words - other.words)
+        return min(_gap(one.digests, other.digests), default=0), min(words, 2**32 - words)
 
     def compared_ranks(self) -> set[int]:
         """Those that have a say in every difference of states or weights."""

@@ -6,13 +6,14 @@ other cause, the chance that this word differs in one bit is below 2**-57.
 """
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from samestep.core.reduce.arithmetic import SIGNS_AND_FRACTIONS
+from samestep.core.messages.shards import Totals
+from samestep.core.reduce.arithmetic import SIGNS_AND_FRACTIONS, checksum
 from samestep.device.arrays import copy_of, on_device
 from samestep.state.tree import Flattener, child_name
 
@@ -21,10 +22,9 @@ Words = NDArray[np.uint64]
 _GOLDEN = np.uint64(0x9E3779B97F4A7C15)  # This and `_ROUNDS` are those of `core/reduce/_loops.h`.
 _ROUNDS = (30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB), (31, 1)
 _CHUNK_BYTES = 1 << 17
-_LEAST_MEANT = 1e-6  # The share by which an update would change a single number of its piece.
 
 
-def is_one_flip_away(values: dict[Any, Any], gap: int, *, is_piece: bool = False) -> bool:
+def is_one_flip_away(values: dict[Any, Any], gap: int) -> bool:
     """Whether a fault in one bit explains why `StateDigests.total` is higher or lower by `gap`."""
     by_memory = defaultdict(list)  # A tied weight is in the total once for each of its names.
     for key, value in values.items():
@@ -37,15 +37,19 @@ def is_one_flip_away(values: dict[Any, Any], gap: int, *, is_piece: bool = False
         names = 1 + len(others)
         for share, rest in (divmod(gap + (wraps << 64), names) for wraps in range(names)):
             if not rest:
-                bits = _bits(array, share)
-                are_faults |= {not _may_be_meant(array, bit, is_piece=is_piece) for bit in bits}
+                are_faults |= {not _may_be_meant(array, bit) for bit in _bits(array, share)}
     return are_faults == {True}
 
 
-def _may_be_meant(array: NDArray[Any], bit: int, *, is_piece: bool) -> bool:
+def totals_of(arrays: Sequence[NDArray[Any]]) -> Totals:
+    digests = sum(checksum(each.reshape(-1).view(np.uint8)) for each in arrays)
+    floats = (each.reshape(-1) for each in arrays if each.dtype in (np.float32, np.float64))
+    words = sum(int(each.view(np.uint32).sum(dtype=np.uint32)) for each in floats)
+    return Totals(digests % 2**64, words % 2**32)
+
+
+def _may_be_meant(array: NDArray[Any], bit: int) -> bool:
     """Programs change one bit too: of a flag, a count or a rate, or to negate, halve or double."""
-    if is_piece and array.size == 1 and array.dtype in (np.float32, np.float64):
-        return bool(bit * np.finfo(array.dtype).eps > _LEAST_MEANT)
     if array.size < 2 or array.dtype not in SIGNS_AND_FRACTIONS:
         return True
     signs, fractions = SIGNS_AND_FRACTIONS[array.dtype]

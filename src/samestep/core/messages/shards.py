@@ -59,6 +59,13 @@ class SeekFlip(Record, frozen=True, tag=True):
     gap: int
 
 
+class Totals(Record, frozen=True):
+    """Sums over a piece's arrays, which tell in what way two copies differ."""
+
+    digests: int  # See `state.flips`.
+    words: int  # Of its floats' bits, modulo 2**32. It moves by one for each unit in a last place.
+
+
 class PieceDone(Record, frozen=True, tag=True):
     """Answers `Build`, `Update` or `SeekFlip`. It comes with the state if that is in new memory.
 
@@ -67,7 +74,7 @@ class PieceDone(Record, frozen=True, tag=True):
 
     weights: int  # Their checksum.
     state: Block | None
-    total: int = 0  # The sum of the checksums of an updated state's arrays. See `state.flips`.
+    totals: Totals | None = None  # Of an updated state.
     is_flip: bool = False
 
 
@@ -85,7 +92,7 @@ class HeldPieces(Record, frozen=True):
     updates: bool | None  # Whether the body called `update`. None if no worker here ran it.
     footprint: Footprint | None = None
     weights: dict[int, int] = field(default_factory=dict)  # By piece, its new weights' checksum.
-    totals: dict[int, int] = field(default_factory=dict)  # By digest. See `PieceDone`.
+    totals: dict[int, Totals] = field(default_factory=dict)  # By digest.
     is_flip: bool = False  # See `SeekFlip`.
 
 

@@ -22,6 +22,7 @@ from samestep.protocol.leader.term import Term
 from samestep.protocol.tally import Tally
 
 LEAST_MACHINES = 3
+_MOST_LAST_PLACES = 64  # Units by which a piece's floats may differ in all, in a slight change.
 _RANK_0 = "programs often treat rank 0 differently"
 _PLAIN = "faults seldom hit a value that is not in an array"
 _NO_TWIN = "that machine's worker was not started together with any sound one"
@@ -95,7 +96,7 @@ def break_tie(term: Term, tally: Tally, *, is_spoilt: bool) -> Finding | None:
     finding = suspects.convict(
         term, machine, what, tie.sound_at, tie.difference, ranks=ranks, doubt=doubt
     )
-    return replace(finding, gap=tie.gap, piece=tie.piece)
+    return replace(finding, gap=tie.gap, piece=tie.piece, is_slight=tie.is_slight)
 
 
 def _judge_pieces(term: Term, view: View, tally: Tally) -> Finding | Tie:
@@ -109,16 +110,18 @@ def _judge_pieces(term: Term, view: View, tally: Tally) -> Finding | Tie:
     if tally.compared_ranks() or not split or len(odd) not in (1, 2):
         raise MustHalt(Exit.NOT_REPRODUCIBLE, tally.difference)
     piece = min(split)
+    gap, last_places = tally.gaps_of_piece(piece)
+    is_slight = 0 < last_places <= _MOST_LAST_PLACES
     if len(split[piece]) == 2:
         claims = [*split[piece].items()]
         tie = _tie(term, view, tally.step, piece, claims, tally.difference, tally.since, False)
-        return replace(tie, gap=tally.gap_of_piece(piece))
+        return replace(tie, gap=gap, is_slight=is_slight)
     if len(odd) > 1:
         raise MustHalt(Exit.NOT_REPRODUCIBLE, tally.difference)
     ranks = [rank for rank, machine in enumerate(_seats(view)) if machine in odd]
     sound_at, difference, doubt = _weigh(term, view, tally.difference, ranks, tally.since)
     finding = suspects.convict(term, odd.pop(), Wrong.PIECE, sound_at, difference, doubt=doubt)
-    return replace(finding, gap=tally.gap_of_piece(piece), piece=piece)
+    return replace(finding, gap=gap, piece=piece, is_slight=is_slight)
 
 
 def _alone(digests: Mapping[Machine, int]) -> set[Machine]:

@@ -25,7 +25,7 @@ from samestep.core.messages.shards import (
 from samestep.core.reduce.arithmetic import checksum
 from samestep.core.shards.cut import Segment
 from samestep.state import piece_file
-from samestep.state.flips import is_one_flip_away
+from samestep.state.flips import is_one_flip_away, totals_of
 from samestep.state.tensors import aligned_empty
 from samestep.transport import memory
 from samestep.transport.memory import Bytes
@@ -72,7 +72,7 @@ class Holder:
         assert data is not None
         if isinstance(order, SeekFlip):
             arrays = dict(enumerate(_arrays_in(data)))
-            is_flip = is_one_flip_away(arrays, order.gap, is_piece=True)
+            is_flip = is_one_flip_away(arrays, order.gap)
             self._answer(PieceDone(0, None, is_flip=is_flip), None)
             return
         if self.update is None:
@@ -134,8 +134,7 @@ class Holder:
         if is_trial:
             self._answer(PieceDone(checksum(weights), None), weights)
         else:
-            total = sum(checksum(each.reshape(-1).view(np.uint8)) for each in _arrays_in(state))
-            done = PieceDone(checksum(weights), block_of(state), total % 2**64)
+            done = PieceDone(checksum(weights), block_of(state), totals_of(_arrays_in(state)))
             self._answer(done, None if region else state)
 
     def _read_weights(self, index: int, allocate: Callable[[int], Bytes]) -> Bytes:

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from samestep.core.blocks import Block
 from samestep.core.entries import Footprint, Machine, Placement, View
 from samestep.core.errors import Exit
-from samestep.core.messages.shards import Declared, PieceDone
+from samestep.core.messages.shards import Declared, PieceDone, Totals
 from samestep.core.reduce.combine import Bytes
 from samestep.core.shards import placement
 from samestep.core.shards.budget import Budget, Load, Sizes, least_batch
@@ -26,7 +26,7 @@ _AMPLE = 1 << 60
 class Held:
     data: Bytes
     block: Block
-    total: int = 0  # See `PieceDone`.
+    totals: Totals | None = None
     readers: int = 0  # Writes to disk that have yet to end.
 
 
@@ -118,7 +118,7 @@ class Pieces:
             del writers[piece]
             check(done)
             assert done.state is not None
-            held[piece] = Held(old.data if old and not data.size else data, done.state, done.total)
+            held[piece] = Held(old.data if old and not data.size else data, done.state, done.totals)
 
         return written
 

@@ -211,7 +211,7 @@ class ShardedStep:
         digests = {place: {piece: digest_of(pieces.held[piece].block) for piece in held}}
         weights = {x: each[1] for x, each in self._weights.items() if held.get(x) == place}
         updates = self._updated is not None if self._local_workers.voters else None
-        totals = {x: total for at, x in digests[place].items() if (total := pieces.held[at].total)}
+        totals = {x: sums for at, x in digests[place].items() if (sums := pieces.held[at].totals)}
         sharding, is_flip = pieces.specs.sharding, bool(self._is_flip)
         return HeldPieces(sharding, digests, updates, pieces.footprint, weights, totals, is_flip)
 
