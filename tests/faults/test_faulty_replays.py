@@ -2,6 +2,8 @@
 
 import pytest
 
+from tests.faults.pools import ENDLESS, Pool, stops_in_fixed_bits
+from tests.faults.test_newcomers import is_turned_away, with_hook
 from tests.faults.test_wrong_states import UNTIMED, Job, model
 from tests.interface.small_jobs import status, write
 
@@ -55,3 +57,15 @@ def test_two_machines_with_wrong_slots_in_one_step_both_become_suspects(shell):
     job = Job(shell, "--audit", 1, machines=6, factor=factor)
     assert model(job.run()) == job.sound_model()
     assert sorted(job.suspects()) == [(f"agent-{x}", "slot", False) for x in (1, 4)]
+
+
+def test_a_machine_with_other_bits_is_outvoted_in_a_pools_replay(make, fault_free):
+    pool = make(Pool, pool="3-3", program=ENDLESS).start()
+    pool.add(), pool.add(), pool.add()
+    pool.status(lambda status: status.committed_steps > 3)
+    pool.kill_hosts(*pool.agents)
+    pool.add(), pool.add()
+    is_turned_away(pool, "a wrong slot", **with_hook(pool, "bits"))
+    pool.add()
+    pool.has(3)
+    stops_in_fixed_bits(pool, fault_free)

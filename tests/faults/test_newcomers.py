@@ -156,15 +156,3 @@ def test_run_goes_on_with_its_spare_when_a_machine_lacks_memory(shell):
     (shell.folder / "job.py").write_text(SHORT_ON_ONE)
     job = shell.run("run", "--machines", 3, "--spares", 1, "--dir", "run", "job.py")
     assert "too little memory" in job.err and "records 30" in job.out
-
-
-def test_a_machine_with_other_bits_is_outvoted_in_a_pools_replay(make, fault_free):
-    pool = make(Pool, pool="3-3", program=ENDLESS).start()
-    pool.add(), pool.add(), pool.add()
-    pool.status(lambda status: status.committed_steps > 3)
-    pool.kill_hosts(*pool.agents)
-    pool.add(), pool.add()
-    is_turned_away(pool, "a wrong slot", **with_hook(pool, "bits"))
-    pool.add()
-    pool.has(3)
-    stops_in_fixed_bits(pool, fault_free)

@@ -66,7 +66,7 @@ class Audits:
     def order(self, step: int, *, is_busy: bool) -> Audit | None:
         """For a step that is run. None is sampled if it `is_busy` with new workers."""
         history, record = self._term.history, self._record
-        if step == self._term.inquest and step < history.cursor:
+        if self._is_inquest(step):
             return Audit(0, record.turn, is_whole=True, auditors=2)
         if step < history.cursor or history.start is None:
             return None
@@ -84,10 +84,13 @@ class Audits:
         """The entry that takes the place of the step's commit, if any. Raises `MustHalt`."""
         term, record = self._term, self._record
         is_new = term.directive.action is Action.RUN and not term.directive.replayed
-        if term.directive.replayed and tally.step == term.inquest:
+        if self._is_inquest(tally.step):
             slots = self._opinions(tally)
             verdict = verdicts.weigh(slots, {})
-            return None if verdict.blames_program else self._convict(verdict, slots)
+            if verdict.blames_program or not verdict.outvoted:
+                return None
+            term.inquest = None
+            return self._convict(verdict, slots)
         # A proof that fails is settled by a trial.
         if not is_new or tally.dispute or not (tally.audits or record.doubt):
             return None
@@ -134,6 +137,9 @@ class Audits:
                 "machine has erred once, and it is not known which"
             )
         return replace(commit, audited=audited)
+
+    def _is_inquest(self, step: int) -> bool:
+        return step == self._term.inquest and _may_inquire(self._term, self._view, step)
 
     @property
     def _is_barred(self) -> bool:
@@ -224,21 +230,27 @@ class Audits:
 
 
 def opens_inquest(term: Term, view: View) -> bool:
-    """Call if a step's results are not the recorded ones. Returns whether it is to run again.
+    """Call if a step's results are not the recorded ones. Returns whether it is to run again."""
+    step = term.directive.step
+    opens = step != term.inquest and _may_inquire(term, view, step)
+    term.inquest = step if opens else None
+    if opens:
+        term.directive = replace(term.directive, void=True)
+    return opens
 
-    Other bits on another rank show a fault only where any worker may compute any slot. In a trial
-    they are a restarted worker's, so the program is their likely cause, unless a suspect is there.
+
+def _may_inquire(term: Term, view: View, step: int) -> bool:
+    """Other bits on another rank show a fault only where any worker may compute any slot.
+
+    In a trial they are a restarted worker's, so the program is their likely cause, unless a suspect
+    takes part.
     """
-    history, policy, step = term.history, term.roster.policy, term.directive.step
+    history, policy = term.history, term.roster.policy
     slots_move = policy.pool or term.balances if policy.audit is None else policy.audit > 0
     is_possible = slots_move and len(view.machines) >= 3 and policy.recover is not Recover.ORIGIN
-    is_possible &= not history.trial or any(
-        x.home in history.suspects.latest for x in view.machines
-    )
-    if not is_possible or history.edited or step >= history.cursor or step == term.inquest:
-        return False
-    term.inquest, term.directive = step, replace(term.directive, void=True)
-    return True
+    has_suspect = any(each.home in history.suspects.latest for each in view.machines)
+    doubts_program = history.edited or (history.trial and not has_suspect)
+    return is_possible and step < history.cursor and not doubts_program
 
 
 def extra_work(term: Term) -> float:

@@ -184,8 +184,6 @@ class Leader:
             self._port.warn(text)
         term.checkpoint_schedule.learned(entry)
         term.delivery.learned(entry)
-        if isinstance(entry, Finding | Halt):
-            term.inquest = None
         if isinstance(entry, Checkpoint | Compared):
             term.saved_entries = self._history.length
         match entry, self._phase:
