@@ -39,7 +39,7 @@ from samestep.core.os_text import as_given
 from samestep.core.seats import Seats
 from samestep.protocol.leader.copies import uncopied
 from samestep.storage.claims import FolderClaim
-from samestep.storage.pool_sets import take_back_resume
+from samestep.storage.pool_sets import last_halt, latest, take_back_resume
 from samestep.storage.run_files import RunFiles
 from samestep.storage.tenancy import tenants
 from samestep.storage.tokens import latest_run
@@ -434,6 +434,11 @@ class Target:
         self._refuse_if_elsewhere()
         if shared := self._own_shared():
             take_back_resume(shared)
+            if status.state == "interrupted" and latest(shared).formed and not last_halt(shared)[0]:
+                raise UsageError(
+                    "no machine is left to take the stop, so the next one to start goes on with "
+                    "this pool. Give the stop again once one is up"
+                )
         return status
 
     def _refuse_if_sitting_out(self, timeout_s: float) -> None:

@@ -7,7 +7,7 @@ import subprocess
 import pytest
 
 from samestep.client import Target
-from samestep.core.errors import Exit
+from samestep.core.errors import Exit, UsageError
 from samestep.protocol.succession import host_in
 from samestep.storage import pool_sets
 from samestep.storage.run_files import RunFiles
@@ -74,6 +74,15 @@ def test_a_stop_takes_back_a_resume_that_no_machine_has_heard(make):
         resume(pool)
         Target.of_run(folder).stop()
         assert pool.exit_code(pool.add()) == Exit.STOPPED and pool.sign.number == 1
+
+
+def test_a_stop_does_not_claim_to_have_stopped_a_pool_with_no_machine(make):
+    pool = make(OwnPool, pool="1-1", workers=2, program=ENDLESS)
+    name = pool.add()
+    has_saved(pool)
+    pool.kill_hosts(name)
+    with pytest.raises(UsageError, match="no machine is left to take the stop"):
+        Target.of_run(pool.folder / name).stop()
 
 
 @pytest.mark.parametrize("is_switched_off", [False, True])

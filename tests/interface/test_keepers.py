@@ -203,11 +203,29 @@ def test_a_rank_may_go_if_a_lower_one_has_the_same(shell):
     assert "[rank 1] running 66" in run(shell, workers=2).out
 
 
+def test_a_timer_that_a_pass_has_started_outlasts_a_kill_and_a_shrink(shell):
+    loop = "if n == 2: warm = time.perf_counter()\nif (n, job.rank) == (7, 0): die_once()"
+    write(shell, before="warm = None", loop=loop + "\nif n > 2: assert warm")
+    first = run(shell, "--keep-every", 5, "--until", 10, workers=3, code=75)
+    assert "AssertionError" not in first.err
+    assert result(run(shell, workers=2)) == 12
+
+
 def test_rows_beside_timings_outlast_a_kill(shell):
     before = "log = {'took': [], 'n': []}; note = lambda key, value: log[key].append(value)"
     loop = "log['took'].append(time.time()); note('n', n)\nif (n, job.rank) == (7, 0): die_once()"
     write(shell, before=before, loop=loop, after="print(log['n'])")
     assert f"[rank 0] {WHOLE}" in run(shell, workers=3).out
+
+
+@pytest.mark.parametrize(
+    ("who", "end", "after"),
+    [("job.rank == 0", "if n == 11: print(len(rows))", ""), ("True", "", "print(len(rows))")],
+)
+def test_rows_that_cannot_be_saved_outlast_the_kill_of_rank_0(shell, who, end, after):
+    loop = f"if {who}: rows.append(threading.Lock())\nif (n, job.rank) == (7, 0): die_once()"
+    write(shell, before="import threading; rows = []", loop=f"{loop}\n{end}", after=after)
+    assert "[rank 0] 12\n" in run(shell, workers=3).out
 
 
 def test_a_shrink_does_not_drop_the_tokens_that_a_rank_has_added(shell):

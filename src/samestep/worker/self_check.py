@@ -298,6 +298,7 @@ class SelfCheck:
         if self._carried is None or (self._size == 1 and self._values):
             return []
         names, judged = self._foreseen(self._rank, self._size), self._carried.judged
+        names = [*names, *sorted(self._carried.results)] if self._rank == 0 else names
         return [FORESEEN + name for name in names if name.rpartition(".")[2] not in judged]
 
     def _foresee(self, rank: int, size: int) -> list[str]:

@@ -41,7 +41,7 @@ from samestep.state.outside.encoding import Encoder
 from samestep.state.outside.foresight.options import options_off
 from samestep.state.outside.foresight.writes import Foresight, Wait
 from samestep.state.outside.former_outputs import FormerOutputs
-from samestep.state.outside.frames import names_read
+from samestep.state.outside.frames import names_read, names_read_after_loop
 from samestep.state.outside.interpreter import IS_KNOWN, CannotSave
 from samestep.state.outside.judge import Judge
 from samestep.state.outside.kinds import is_a
@@ -50,7 +50,7 @@ from samestep.state.outside.loop_places import places_of_loop
 from samestep.state.outside.made_texts import MadeTexts, made_for_one_rank
 from samestep.state.outside.memo_inputs import find_data_among_memos
 from samestep.state.outside.parts import running
-from samestep.state.outside.parts.base import Elements
+from samestep.state.outside.parts.base import CONTENT, Elements
 from samestep.state.outside.parts.held import NATIVE, Bar, find_held, is_held, without_settings
 from samestep.state.outside.parts.process import codes_in
 from samestep.state.outside.preamble import Preamble, is_record
@@ -105,6 +105,7 @@ class Carried:
         self.kept: dict[str, int | None] = {}  # What this rank keeps. See `Keepers.holders`.
         self.handed_over: tuple[str, ...] = ()  # What the step function changes and the loop uses.
         self.judged: set[str] = set()  # The last words of all that the last search has named.
+        self.results: set[str] = set()  # Unsaved containers that the code after the loop names.
         self.lost: dict[str, int] = {}  # What the restore lacked, each up to a step.
         self._values, self._census, self._modules = values, Census(), frozenset(sys.modules)
         self._since, self._chances, self._has_warned = step, 1, False
@@ -268,7 +269,10 @@ class Carried:
         of_body = {x.name for x in search.changes if x.is_bodys} & self.kept.keys()
         used = (name for name in of_body if name.rpartition(".")[2] not in self._only_printed)
         self.handed_over = tuple(sorted(used))
-        self.judged = {x.rpartition(".")[2] for x in (*self.kept, *unsaved, *_names(search.sinks))}
+        self.judged = {x.rpartition(".")[2] for x in (*self.kept, *_names(search.sinks))}
+        rows = _names(x for x in search.refused if x.key == CONTENT)
+        self.results |= {x for x in rows if x.rpartition(".")[2] in self._wanted_at_the_end}
+        self.results &= unsaved
         return search, set(roots)
 
     def _kept(
@@ -281,14 +285,15 @@ class Carried:
             if self._judge.is_cache(change):
                 continue
             is_number = is_a(item, int | float) and word == change.key
-            if is_number and self._timings.has_number(change.name):
+            is_timing = is_number and self._timings.has_number(change.name)
+            if is_timing and change.label not in search.were_none:
                 continue
             # A rank may leave with a log of its step function, a library's cache, or timings.
             is_log = (change.is_bodys or change.label in read) and word in self._only_printed
             is_log |= change.is_bodys and word not in self._wanted
             is_log |= is_held(change.path) and change.is_bodys and word not in self.tallies
             item = without_settings(item) if change.key.endswith(NATIVE) else item
-            may_differ = is_log or self._timings.may_hold(change.name)
+            may_differ = is_log or is_timing or self._timings.may_hold(change.name)
             parts[change.name] += (
                 [] if may_differ else [(change.label, self._digest(item, sampler))]
             )
@@ -304,6 +309,10 @@ class Carried:
     def _wanted(self) -> set[str]:
         """The variables and attributes that the loop or the code after it names."""
         return {name for code, offset in self._waits for name in names_read(code, offset)}
+
+    @cached_property
+    def _wanted_at_the_end(self) -> set[str]:
+        return {name for wait in self._waits for name in names_read_after_loop(*wait)}
 
     @cached_property
     def _only_printed(self) -> set[str]:

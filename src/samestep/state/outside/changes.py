@@ -121,6 +121,7 @@ class Search:
         self.items: dict[str, Any] = {}  # What the changed parts hold, by the changes' labels.
         self.unsaved: set[str] = set()
         self.refused: list[Change] = []  # Those that could not be encoded.
+        self.were_none: set[str] = set()  # The labels of the changes that began as None.
         self.sinks: list[Change] = []  # Those with a node can be made again.
         self._census, self._sampler, self._saved = census, sampler, sampler.saved
         self._whole, self._uses_results, self._bulk = whole, uses_results, BulkItems(self._saved)
@@ -243,6 +244,8 @@ class Search:
                     refused.append(change)
                 continue
             change.base = self._bases.of(value, known, key) if self._whole else None
+            if known.marks.get(key) == [None]:
+                self.were_none.add(change.label)
             saved[key], self.items[change.label] = change, item
         named = {key for key, change in saved.items() if not change.is_quiet}
         if parts.is_librarys and not (is_held(known.path) or named):

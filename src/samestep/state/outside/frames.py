@@ -118,6 +118,11 @@ def names_read(code: CodeType, offset: int, but: tuple[Span, ...] = ()) -> froze
     return frozenset([*attributes, *variables])
 
 
+def names_read_after_loop(code: CodeType, offset: int) -> frozenset[str]:
+    jumps = (x for x in _listing(code) if x.opcode in dis.hasjrel and x.argval <= offset)
+    return names_read(code, max([offset, *(x.offset for x in jumps)]))
+
+
 def _own_uses(listing: list[dis.Instruction]) -> list[list[tuple[str, str]]]:
     """From Python 3.12 on, a comprehension's variable hides its namesake in the same code."""
     uses = list(map(_uses, listing))
