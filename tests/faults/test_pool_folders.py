@@ -12,7 +12,7 @@ from samestep.protocol.succession import host_in
 from samestep.storage import pool_sets
 from samestep.storage.run_files import RunFiles
 
-from .cluster import SAMESTEP
+from .cluster import SAMESTEP, SECRET
 from .pools import ENDLESS, Pool, stops_in_fixed_bits
 from .test_pool_coordinators import OwnPool
 from .test_pool_meetings import CabledPool, has_saved, resume, verify
@@ -76,7 +76,8 @@ def test_a_stop_takes_back_a_resume_that_no_machine_has_heard(make):
         assert pool.exit_code(pool.add()) == Exit.STOPPED and pool.sign.number == 1
 
 
-def test_a_stop_does_not_claim_to_have_stopped_a_pool_with_no_machine(make):
+def test_a_stop_does_not_claim_to_have_stopped_a_pool_with_no_machine(make, monkeypatch):
+    monkeypatch.setenv("SAMESTEP_SECRET", SECRET)
     pool = make(OwnPool, pool="1-1", workers=2, program=ENDLESS)
     name = pool.add()
     has_saved(pool)
