@@ -156,3 +156,59 @@ def test_run_goes_on_with_its_spare_when_a_machine_lacks_memory(shell):
     (shell.folder / "job.py").write_text(SHORT_ON_ONE)
     job = shell.run("run", "--machines", 3, "--spares", 1, "--dir", "run", "job.py")
     assert "too little memory" in job.err and "records 30" in job.out
+
+
+# It uses each sum before the commit, and imports a module that no search of its source can find.
+ODD_ONE = """
+import importlib, os, time, numpy as np, samestep
+
+def body(step):
+    factor = importlib.import_module(os.environ["PLUGIN"]).FACTOR
+    for part in step.parts:
+        part.contribute("g", np.full(2, factor + ("DIES" in os.environ)))
+    total = step.result("g")
+    if "DIES" not in os.environ and total[0] != 6:
+        open(f"spoilt-{step.rank}", "w").close()
+    while "DIES" in os.environ:
+        time.sleep(1)
+    return total
+
+data, state = samestep.Manifest.from_counts([1000]), {"w": np.zeros(2)}
+with samestep.join(data, seed=1, global_batch=6, slots=6, steps=10**6, state=state) as job:
+    for step, total in job.steps(body):
+        state["w"] += total
+        assert state["w"][0] == 6 * (step.number + 1)
+"""
+
+
+def with_plugin(pool, factor, *variables):
+    if not (folder := pool.folder / f"plugins-{factor}").exists():
+        folder.mkdir()
+        (folder / "factors.py").write_text(f"FACTOR = {factor}.0")
+    return pool.add(prefix=["env", f"PYTHONPATH={folder}", "PLUGIN=factors", *variables])
+
+
+def using_sums(make):
+    pool = make(Pool, pool="2-3", job_name="one", coordinators=1)
+    pool.script = pool.folder / "train.py"
+    pool.script.write_text(ODD_ONE)
+    with_plugin(pool.start(), 1), with_plugin(pool, 1)
+    pool.status(lambda status: status.committed_steps > 3)
+    return pool
+
+
+def test_a_misfit_that_is_lost_before_it_is_judged_leaves_no_trace(make):
+    pool = using_sums(make)
+    odd = with_plugin(pool, 1, "DIES=1")
+    pool.until(lambda: any(pool.folder.glob("spoilt-*")), "a spoilt sum")
+    pool.kill_hosts(odd)
+    pool.has(2)
+    assert "AssertionError" not in pool.log()
+
+
+def test_a_machine_with_another_module_that_is_imported_after_join(make):
+    pool = using_sums(make)
+    assert pool.exit_code(odd := with_plugin(pool, 2)) == Exit.USAGE
+    assert "it has another version of the program's file factors.py" in pool.log(odd)
+    pool.has(2)
+    assert "AssertionError" not in pool.log()

@@ -274,3 +274,21 @@ def test_pieces_that_came_before_the_roll_call_have_room_and_stay():
     assert fewest_kept() == len(LENGTHS)
     with plant(shards.placed, " | left.get(x, set())", ""):
         assert fewest_kept() < len(LENGTHS)
+
+
+@pytest.mark.parametrize("cursor", [4, 5])
+def test_machines_that_enter_near_the_end_of_a_replay_cost_no_retry(cursor):
+    job = Pool(6, 6, every_s=1e9)
+    job.reach(1)
+    job.ledger.leaders()[0].leader.term.checkpoint_schedule.hasten()
+    job.reach(cursor)
+    for agent in job.take(*range(6)):
+        agent.die()
+    job.world.run(60)
+    job.add(0, 1, 2, 3)
+    job.world.run(30)
+    job.add(4, 5)
+    job.until(lambda: {*job.history.view.machines} == {x.machine for x in job.agents()})
+    assert job.history.view.start == 3
+    job.reach(8)
+    assert not job.faults[1:]
