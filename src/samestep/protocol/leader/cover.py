@@ -71,6 +71,8 @@ class Cover:
     def enter_view(self, view: View, *, needs_all: bool) -> None:
         self._view, step = view, view.start
         self._unusual_until = step
+        # A needy machine has no slots in the first step, so it proves nothing if that is replayed.
+        self._needy_prove_at = step + (step + 1 == self._history.cursor)
         self._known_from: dict[int, tuple[int, int]] = {}  # See `proved`.
         stay = [each.id for each in view.machines if each.id in self.following]
         self.following, self.held_back = (), view.behind
@@ -199,7 +201,7 @@ class Cover:
         trusts = {trust for each in news for trust in each.trust or [Trust.NO_STATE]}
         is_ready = Trust.COMPUTE_UNTESTED in trusts or any(each.activity.joining for each in news)
         view = self._view  # In a sharded job, the first step waits for a machine that is needy.
-        is_ready |= bool(view.shards and view.needy) and step == view.start
+        is_ready |= bool(view.shards and view.needy) and step <= self._needy_prove_at
         if must := is_ready or (Trust.NO_STATE in trusts and not self.is_on(step)):
             self._check_until, self._unusual_until = step + 1, step
         elif Trust.UPDATE_UNTESTED in trusts:

@@ -221,8 +221,9 @@ class Leader:
     # Decisions. Each appends one entry at most, and nothing is decided until that is learned.
 
     def _hear(self, message: Heartbeat | Vote | ResultList) -> None:
-        if isinstance(vote := message.vote if isinstance(message, Heartbeat) else message, Vote):
-            self.newcomers.hear(vote)
+        vote = message.vote if isinstance(message, Heartbeat) else message
+        if isinstance(vote, Vote) and not self.newcomers.counts(vote):
+            return
         try:
             can_decide = self._phase.hear(message)
         except MustHalt as halt:
@@ -266,7 +267,6 @@ class Leader:
         if isinstance(decision, Trial) and (finding := self.newcomers.relapse()):
             return finding
         if isinstance(decision, Trial) and self.newcomers.settle():
-            self.term.directive = replace(self.term.directive, void=True)
             return EndOfView(self.newcomers.story)
         if isinstance(decision, View) and (why := self._history.objection_to_size(decision)):
             raise MustHalt(Exit.USAGE, why)
@@ -299,4 +299,6 @@ class Leader:
         if end is not None:
             if story := self.newcomers.story:
                 end = end._replace(reason=story, planned=False)
+            if self.newcomers.has_spoilt:
+                self.term.directive = replace(self.term.directive, void=True)
             self._phase = RollCall(self.term, self._cover, end)

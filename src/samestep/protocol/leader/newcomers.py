@@ -6,6 +6,7 @@ or in a pool whose run has committed a step. Otherwise the agents are starting o
 
     It is turned away if its               As soon as
     program, libraries or processor differ it has called `join`, often before it has a place
+    module, imported after `join`, differs it votes, if an elder has imported that before
     program fails, or keeps crashing       its agent gives up on it
     workers hang in two steps in a row     others have ended each in less time
     proof has other bits                   that shows, if slots move between the job's ranks
@@ -63,6 +64,8 @@ class Newcomers:
         self._facts: set[tuple[str, str]] = set()  # Those of the members that are no newcomers.
         self._sound_homes: dict[str, None] = {}
         self._passed: dict[int, Start] = {}  # Each is compared once.
+        self._late_code = 0, dict[str, int]()  # An elder, and what it imported after `join`.
+        self._spoilers: set[int] = set()
         self._killing_step: int | None = None  # The last in which an older machine was turned away.
 
     def admits(self, heartbeat: Heartbeat) -> bool:
@@ -88,11 +91,31 @@ class Newcomers:
             if why := suspects.reason_to_keep_out(self._history, heartbeat.machine):
                 self.turn_away(heartbeat.machine, why)
 
-    def hear(self, vote: Vote) -> None:
+    def counts(self, vote: Vote) -> bool:
+        """Turns away a newcomer whose vote shows another version of a module."""
         directive = self._term.directive
         is_current = (vote.view, vote.step) == (directive.view, directive.step)
         if is_current and (vote.dispute or vote.findings.work):
             self._proofs[min(vote.machines)] = vote
+        view, code = self._history.view, vote.findings.code
+        if not (is_current and code and view and len(vote.machines) == 1):
+            return True
+        voter = contributors(view, directive.following)[vote.machines[0]]
+        if (heartbeat := self._roster.heartbeats.get(voter.id)) is None:
+            return voter.id not in self._spoilers
+        if not heartbeat.is_newcomer:
+            self._late_code = voter.id, code
+        elder, known = self._late_code
+        files = [name for name in code if known.get(name, code[name]) != code[name]]
+        if files and elder in self._term.members:
+            self._spoilers.add(voter.id)
+            self.turn_away(voter, f"it has another version of the program's file {files[0]}")
+        return voter.id not in self._spoilers
+
+    @property
+    def has_spoilt(self) -> bool:
+        """Whether a member that it has turned away had a part in the open step's results."""
+        return not self._spoilers.isdisjoint(self._term.members)
 
     @property
     def story(self) -> str:
@@ -112,6 +135,7 @@ class Newcomers:
         """Turns away the newcomers whose proofs dispute a step. Returns whether there were any."""
         odd = self._with_other_bits(lambda each: each.is_newcomer and self._may_blame(each.machine))
         for machine in odd:
+            self._spoilers.add(machine.id)
             self.turn_away(machine, _OTHER_BITS)
         return bool(odd)
 

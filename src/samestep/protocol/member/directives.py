@@ -34,6 +34,7 @@ class Directives:
         self._heartbeats, self._steps = heartbeats, steps
         self._has_served = False  # A spare deletes nothing: its folders may be another job's.
         self._voids = 0  # The most that it has heard of. See `Directive`.
+        self._unproven = -1, set[int]()  # An open step, and the machines that owe it a proof.
 
     def receive(self, message: FromLeader) -> None:
         context = self._context
@@ -100,7 +101,7 @@ class Directives:
         attempt = context.attempt
         if attempt is not None and attempt.vote is not None and directive.step > context.step:
             self._steps.commit(attempt, replayed=old.replayed)
-        if directive.void or directive.voids > self._voids:
+        if self._has_lost_unproven(directive) or directive.void or directive.voids > self._voids:
             self._voids = max(self._voids, directive.voids)
             self._steps.void()
         self._steps.advance()
@@ -109,6 +110,18 @@ class Directives:
         awaited = new_view and local_workers.start is not None
         if directive.action is Action.WAIT or directive.inquire or awaited:
             self._heartbeats.send()
+
+    def _has_lost_unproven(self, directive: Directive) -> bool:
+        """Such a machine may have spoilt this step's sums, and no leader need know of that."""
+        view, (step, agents) = self._context.view, self._unproven
+        if view is None:
+            return False
+        is_lost = step == self._context.step and not agents.issubset(x.id for x in view.machines)
+        if directive.action is Action.RUN and directive.witness is not None:
+            self._unproven = directive.step, {*view.needy, *view.behind} - {*directive.following}
+        elif is_lost or directive.step > step:
+            self._unproven = -1, set()
+        return is_lost and self._steps.has_results
 
     def _relay(self, directive: Directive) -> None:
         """The first machine of each voting team passes directives on to the rest of its team."""

@@ -85,6 +85,10 @@ class Steps:
         if on_trial:
             self._heartbeats.send()
 
+    @property
+    def has_results(self) -> bool:
+        return bool(self._earlier)
+
     def void(self) -> None:
         """An odd machine had a part in this step's results, which bodies may have used."""
         self._earlier = {}
