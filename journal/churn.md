@@ -88,8 +88,7 @@ Of the seeds from 1 to 59, only ten keep the 15 machines that the large target n
 ## Not mended
 
 - **[Followers put an unsharded job's checkpoints off](bugs/followers-put-checkpoints-off.md).** The benchmark leaves `--deadline` at 60 s, which on its clock is 20 steps.
-- **An unsharded replay is slow under churn.** It takes machines in only at a loss. In seed 201 half went during it, and it began again from its checkpoint. This has no test.
-- **A sharded pool that had grown during its replay retried its first new step,** in seed 201, since "a restored worker has no witness". The cause was not found, and this has no test.
+- **[An unsharded replay is slow under churn](bugs/unsharded-replay-takes-no-machine.md).** It takes machines in only at a loss. In seed 201 half went during it, and it began again from its checkpoint.
 - **An unwarned loss** costs the elapsed part, the time-out and the step again. The time-out here is half a step, where the large target's is a quarter.
 - **torchrun closed its rendezvous** in two runs of three, after which every new agent failed. The cause was not found, and a supervisor that took a new id might go on.
 

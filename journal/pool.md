@@ -36,8 +36,7 @@ A newcomer has voted for fewer than two commits. With one, a machine that fails 
 ## What is left
 
 - Other bits from a machine that describes itself like the job's still halt it with exit 4 in a replay, in its update, and in a job whose slots do not move. There the program may be at fault, and promise 7 comes first.
-- So they do if the leader dies between turning the machine away and its roll call.
-- A module that is imported by name after `join` is compared in votes, and a difference halts the job.
+- A module that is imported by name after `join` is compared in votes, and [some differences](bugs/late-module-halts-a-pool.md) still halt the job.
 - Outside a pool, a machine that runs out of memory after its second commit fails the job. [A pool turns it away](bugs/late-lack-of-memory-fails-a-pool.md).
 
 ## Evidence

@@ -12,3 +12,8 @@
 
 **What is left.** Such a job still exits 2 if it may have kept its rank, and names `--recover origin`. Without the new start it could finish with no export, so that stays.
 `tests/open/test_shrinks.py` has an expected failure for it, which passes if the rank is not read.
+
+One kill does the same to any long job of two workers that has such data, whether or not it read its rank.
+
+**An attempt that failed.** With the refusal taken out, the replay beside the survivor matched, and the job exited 0. But the new rank 0 ended with a count of 398 from its generator, where the survivor had 400.
+Rank 0 is the one that exports, so the refusal stays. Only `--recover origin` gives it that data.

@@ -11,6 +11,6 @@
 **Test.** `test_a_rank_that_was_read_before_the_loop_follows_a_shrink` in `tests/launcher/test_lost_work.py`.
 
 **Cost.** For a program whose own code reads its rank before the loop, such a shrink costs one more start of a worker. In the test, which leaves two workers, the job then replayed from its checkpoint.
-A rank that a library has read still goes stale, and a kept rank other than 0 says only that it is not 0.
+[A library's read](rank-read-by-library-goes-stale.md) now counts too. A kept rank other than 0 says only that it is not 0.
 
 **A further cost,** which CI showed: under `balance`, the new rank 0's whole machine has no slots while that worker starts.

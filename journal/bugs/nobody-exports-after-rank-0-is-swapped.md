@@ -10,7 +10,7 @@
 
 **Test.** `test_a_program_that_has_read_its_rank_at_the_start` in `tests/faults/test_pool_exports.py`.
 
-**Cost.** For such a program, the change of rank 0 costs what a killed worker does, and may cut a pass short. A rank that a library has read still goes stale. [Other jobs](kept-rank-stale-after-shrink.md) now do the same.
+**Cost.** For such a program, the change of rank 0 costs what a killed worker does, and may cut a pass short. [Other jobs](kept-rank-stale-after-shrink.md) now do the same.
 
 In one run of `test_a_machine_starts_the_program_once_and_holds_up_no_other`, two such changes in a row left one worker with the state, and the job replayed from its checkpoint.
 That test's program read `RANK` only for its traps. It now does so through `os.environb`, which is not watched, so the test speaks only of programs that keep no rank.

@@ -1,6 +1,6 @@
 # A pool above its least stands still when it loses a rank that has its own list
 
-**Open.**
+**The wait now has a limit.** The pool still cannot go on without that rank.
 
 **Found by** an independent test of the known limits.
 
@@ -12,14 +12,18 @@
 But an independent test lost all 60 predictions that a named evaluation had collected, since a replay gets the stored sums. And a rebuild during the export left a lost rank's file beside the new ones, with 160 rows for 120 records.
 Both exited 0, which is worse than the wait, so the fix was taken back.
 
-**Test.** `tests/open/test_waiting_pool.py` is expected to fail.
+**Fix.** The pool waits for as long as its steps have taken, up to an hour, and at least ten `--machine-timeout`s (`leader/lost_keeper.py`). More workers, or a new leader, begin that anew.
+It then exits 2 and names the data. So a young job tells its user within minutes, and a long one gives a new machine time to come.
+
+**Test.** `test_a_pool_halts_if_no_machine_comes_and_resumes_with_the_data`. It replaces an expected failure that wanted the pool to go on.
+
+**Cost.** A machine that comes later than that used to let the pool go on by itself. It now needs `samestep resume`.
 
 These other ways were weighed:
 
 | Way | Why not |
 | --- | --- |
 | Go on, and keep the data for the rank's return | If no machine comes, the wait only moves to the job's end, or the data is lost there. Checkpoints would also have to carry the data of ranks that the job lacks |
-| Halt after a time | A machine that comes an hour later now lets the pool end rightly. After a halt it would need `samestep resume` |
 | Refuse the program in its first steps | It stops programs that end rightly today, and misses a list that begins later |
 | Run the lost rank as a further worker of another machine | This gives the right result. But a machine's number of workers is fixed for its agent's life, and it may lack the memory or the GPU |
 

@@ -24,7 +24,11 @@ at the fork. The worker raises the error, since an `except` in `prepare` could t
 `test_a_wait_for_a_thread_of_the_programs_is_refused_by_name` hung before, and `test_a_wait_that_can_end_is_never_refused` guards
 the other side. It costs one `poll` for each part.
 
-**Still open.** A function that polls, or that has another thread which still wakes, cannot be told from a slow one. Nor is a wait
+**A function that polls,** or that waits while another of its threads wakes, gives no such proof. So the worker also fails once a preparer has been *secluded* for ten minutes:
+it has moved no byte, used under 5% of a core, and been seen only asleep or in private waits. Three workers fail so before the job does. A pool's wait for its corpus repeats its notice every four minutes, and so does not count.
+`test_polling_for_a_thread_of_the_programs_is_refused_by_name` shows it, with a shorter limit. The cost is that a correct `prepare` fails if it polls for ten minutes in silence, as for a file's existence.
+
+**Still open.** A function that logs or spins while it polls cannot be told from a slow one. Nor is a wait
 found on a processor other than x86-64 and ARM64, or where `/proc` hides system calls. The expected failure is in
 `tests/open/test_stalls.py`.
 

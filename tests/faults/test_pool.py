@@ -83,7 +83,8 @@ def test_a_machine_that_comes_after_the_end_does_not_begin_the_job_again(make):
     pool.open_run()
     pool.add(until=None)
     pool.result()
-    assert pool.exit_code(pool.add(until=None)) == Exit.FINISHED
+    late = pool.add(until=None)
+    assert pool.exit_code(late) == Exit.FINISHED and "`samestep resume`" in pool.log(late)
 
 
 def test_a_program_without_slots_is_refused(make):

@@ -5,7 +5,7 @@ import sys
 import pytest
 
 from samestep.client import Target
-from tests.interface.small_jobs import write
+from tests.interface.small_jobs import run, write
 from tests.launcher.test_lost_work import SHRINKING, UNTIL_GO, first_agent
 from tests.open.expected import expect, open_bug
 
@@ -47,4 +47,25 @@ def test_a_long_job_with_unsaved_data_and_a_kept_rank_survives_a_drain(shell):
     job = without_its_first_machine(shell, program=(sys.executable, "-c", AS_IF_LONG))
     if code := job.process.returncode:
         assert code == 2 and "no worker is left that has `rest`" in job.err
+    expect(code == 0)
+
+
+@open_bug("rank-read-by-library-goes-stale-rest")
+def test_a_rank_from_a_librarys_copy_of_the_environment_follows_a_shrink(shell):
+    (folder := shell.folder / "site-packages").mkdir()
+    (folder / "ranks.py").write_text("import os\nIS_MAIN = dict(os.environ)['RANK'] == '0'")
+    before = f"sys.path.append({str(folder)!r})\nfrom ranks import IS_MAIN"
+    write(shell, before=before, loop=PASS, after="IS_MAIN and once('exported')", steps=400)
+    assert "RESULT 400" in without_its_first_machine(shell).ends_with(0).out
+    expect((shell.folder / "exported").exists())
+
+
+@open_bug("unwritten-array-blocks-a-shrink")
+def test_a_history_that_all_ranks_fill_alike_lets_a_job_shrink(shell):
+    before = "np.full(99, float(os.getpid())); losses = np.empty(99)"  # NumPy reuses the memory.
+    write(shell, before=before, loop="losses[n] = total['g'][0]")
+    run(shell, "--until", 5, workers=2, code=75)
+    job = shell.start("run", "--dir", "run", "--coordinators", 1, "--workers", 1, "train.py")
+    if code := job.process.wait():
+        assert "would lose what rank 1 has in `losses`" in job.ends_with(2).err
     expect(code == 0)

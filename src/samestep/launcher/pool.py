@@ -107,6 +107,8 @@ class PoolMachine(OneMachine):
         await self.require_own_job()
         if not first.run_is_open and (halt := first.last_halt):
             reason = halt.reason if first.state == "finished" else NO_OPEN_RUN + halt.reason
+            if first.state == "finished":
+                log.warning("the job had finished already. For more steps, give `samestep resume`")
             self.finish(RunResult(halt.code, reason, first))
             await asyncio.Future()  # The end cancels this.
         return first
