@@ -406,8 +406,15 @@ class Target:
         return bool(named)
 
     def _that_hears_the_end(self, timeout_s: float) -> "Target":
-        """A host that has lost its seat will have no record of the halt to read."""
+        """A host that has lost its seat will have no record of the halt to read.
+
+        Nor will a pool's machine with no seat, if the job has not begun.
+        """
         folder = self.folder
+        if folder and folder.note().launched and not folder.ledgers():
+            status = self._run(self._own_status, timeout_s)
+            if status and not status.job:
+                return self._by_addresses(timeout_s)
         if folder is None or not folder.note().successors or folder.shared():
             return self
         return self._by_addresses(timeout_s)
@@ -494,10 +501,15 @@ class Target:
             return status
         path = self.folder.path
         jobs = {FolderClaim(agent).owner() for agent in path.glob("agent-*/")} - {0}
-        # Until its agent has entered a view, only the coordinator that runs here shows the job.
+        # Until its agent has entered a view, only a process that runs here shows the job.
         homes = {
             Path(as_given(each.dir)).parent.resolve() for each in status.coordinators if each.dir
         }
+        if not status.job and not jobs:
+            homes |= {
+                Path(as_given("/" + each.home.partition("/")[2])).parent.resolve()
+                for each in status.agents
+            }
         return status if int(status.job or "0", 16) in jobs or path.resolve() in homes else None
 
     def _is_gone(self, error: BaseException | None) -> bool:

@@ -1,5 +1,6 @@
 """`samestep stop`, `resume`, `resize` and `drain`: requests to a running job."""
 
+import time
 from typing import Annotated
 
 from typer import Option
@@ -20,7 +21,8 @@ from samestep.core.messages.agents import ResizeRequest
 from samestep.launcher.options import MAX_MACHINES
 from samestep.storage import pool_sets
 from samestep.storage.archive import Archive
-from samestep.system.paths import locate
+from samestep.storage.tenancy import is_in_use, tenants
+from samestep.system.paths import Location, locate
 
 
 def stop(
@@ -52,12 +54,25 @@ def resume(
         raise UsageError("give --coordinators, or for a pool with its own only --checkpoint-dir")
     if checkpoint_dir is not None:
         if halt := pool_sets.last_halt(shared := locate(checkpoint_dir))[0]:
+            _refuse_if_held(shared, timeout)
             pool_sets.ask_to_resume(shared, halt)
         elif not Archive(shared).segments():
             raise UsageError(f"{shared} holds no job")
         return print("the pool may go on: start its machines")
     number = Target.of_options(None, coordinators, secret_file).resume(machines or 0, timeout)
     print(f"run {number} is open: start its agents")
+
+
+def _refuse_if_held(shared: Location, timeout_s: float) -> None:
+    """Only a pool's own coordinators read the mark. Others may just be slow to leave."""
+    give_up = time.monotonic() + timeout_s
+    while not Archive(shared).sets().claimed and (found := tenants(shared)) and is_in_use(shared):
+        if time.monotonic() > give_up:
+            raise UsageError(
+                f"{shared} is held by coordinators that are not a pool's own. End them, or give "
+                f"`samestep resume --coordinators {','.join(found)}`"
+            )
+        time.sleep(0.2)
 
 
 def resize(
