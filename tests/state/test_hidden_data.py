@@ -172,3 +172,21 @@ def test_the_step_functions_cache_may_read_the_state(shell):
     run(shell, "--until", 6, code=75)
     shell.run("fork", "run", "--at", 6, "--dir", "fork")
     assert result(run(shell, folder="fork", workers=1)) == 12
+
+
+def test_a_threads_own_slots_are_restored_and_its_handles_are_opened_again(program):
+    before = "import sqlite3\nclass A(threading.local): __slots__ = ['k']\nx = A(); x.k = 0"
+    inside = "if not hasattr(x, 'db'): x.db = sqlite3.connect('db')\nx.k += 1; see(x.k)"
+    program.write(before, inside + "\nif n == 8: x.db.close()").assert_resumes()
+
+
+@pytest.mark.slow
+def test_logging_flushes_before_its_compressed_file_is_closed(shell):
+    before = """
+    import gzip, logging.handlers
+    log, stream = logging.getLogger("a"), logging.StreamHandler(gzip.open("log.gz", "at"))
+    log.addHandler(logging.handlers.MemoryHandler(99, target=stream))
+    """
+    write(shell, before=before, loop="log.warning(n)")
+    run(shell, workers=1)
+    assert len(gzip.decompress((shell.folder / "log.gz").read_bytes()).split()) == 12

@@ -1,9 +1,11 @@
 """A fork with another output is not given a path that leads to its parent's."""
 
+import os
 from importlib.util import find_spec
 
 import pytest
 
+from samestep.state.outside.former_paths import FormerPaths
 from tests.interface.small_jobs import run, write
 from tests.state.test_restored_data import program
 
@@ -140,3 +142,16 @@ def test_a_new_rank_makes_its_own_path(program):
     alone = program.write("path = best = ''", inside).run()
     new = program.run(alone, 3, rank=1, size=2)
     assert new.seen[8] == [repr(("log-1.txt", "best-0"))] and not new.carried.lost
+
+
+def test_a_new_rank_gets_a_text_that_it_would_not_make_again(program):
+    alone = program.write("note = ''", "if n == 1: note = f'rank {job.rank}'\nsee(note)").run()
+    assert program.run(alone, 3, rank=1, size=2).seen[8] == alone.seen[8]
+
+
+@pytest.mark.parametrize(("new", "is_former"), [("out", False), ("other", True)])
+def test_an_output_may_be_spelled_in_another_way(new, is_former):
+    made = FormerPaths([("--out", "out")], "job").record([os.path.join("out", "spelled")])
+    later = FormerPaths([("--out", os.path.abspath(new))], "job")
+    later.restore("path", [os.path.join("out", "spelled")], made)
+    assert bool(later.found) == is_former

@@ -8,6 +8,7 @@ import os
 import re
 from collections.abc import Iterable
 from functools import cached_property
+from pathlib import PurePath
 from typing import Any, NamedTuple
 
 from samestep.core.entries import digest_of
@@ -50,6 +51,8 @@ class FormerPaths:
                 places = {part[0] for part in made.parts if part not in self._settings}
                 is_parents = made.job != self._job
                 for place, now in (x for key, x in self._settings.items() if key[0] in places):
+                    if _is_the_same_folder(now, text, made):
+                        continue
                     if (is_parents or self._is_chosen(place, now)) and not self._is_literal(text):
                         self.found.setdefault(text, FormerPath(name, now, is_parents))
 
@@ -65,6 +68,15 @@ class FormerPaths:
     @cached_property
     def _source(self) -> str:
         return "".join(own_sources().values())
+
+
+def _is_the_same_folder(setting: str, text: str, made: Made) -> bool:
+    """Whether the text begins with a former setting that only spelled this one in another way."""
+    values = {value for _, value in made.parts}
+    starts = (
+        x for x in (PurePath(text), *PurePath(text).parents) if digest_of(ascii(str(x))) in values
+    )
+    return any(os.path.realpath(each) == os.path.realpath(setting) for each in starts)
 
 
 def _is_part(setting: str, text: str) -> bool:

@@ -111,11 +111,16 @@ def _is_a_count(place: Any, text: str) -> bool:
 
 
 def made_for_one_rank(changes: list[Change]) -> set[str]:
-    """The names of the texts with a 0 in them, into which the source formats a rank."""
+    """The texts with a 0 in them that the source makes from a rank if it lacks them, by name."""
     words = set[str]()
     for node in (x for text in own_sources().values() for x in ast.walk(scopes_in(text)[0])):
-        if type(node) is ast.Assign and any(map(_RANK.search, _formatted(node.value))):
-            words |= _stored(node)
+        if isinstance(node, ast.If | ast.Assign):
+            tested = set(
+                map(word_of, ast.walk(node.test if isinstance(node, ast.If) else node.value))
+            )
+            for each in (x for x in ast.walk(node) if type(x) is ast.Assign):
+                if any(map(_RANK.search, _formatted(each.value))):
+                    words |= _stored(each) & tested
     return {x.name for x in changes if x.word in words and "0" in _text_of(x.node)}
 
 

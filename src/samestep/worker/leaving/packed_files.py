@@ -5,6 +5,7 @@ Python would close them in no order, and one whose own file is closed first cann
 
 import gc
 import io
+import logging
 from contextlib import suppress
 
 from samestep.state.outside.kinds import living
@@ -14,6 +15,7 @@ _WRAPPERS = io.TextIOWrapper, io.BufferedWriter
 
 
 def close_packed_files() -> None:
+    logging.shutdown()  # Its own exit handler may be older than this one, and so come later.
     gc.unfreeze()  # The collector lists nothing that is frozen.
     files = living(lambda kind: kind in _WRAPPERS or _is_packed(kind))
     for file in sorted(filter(_depth, files), key=_depth, reverse=True):

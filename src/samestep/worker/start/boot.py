@@ -37,6 +37,8 @@ def main() -> None:
     log = int(os.environ[sources.VARIABLE])
     program = Program(sys.argv, sources.Sources(log))
     overcommit(int(os.environ["OMP_NUM_THREADS"]))
+    worker: list[int] = []
+    atexit.register(_close_files, worker)  # It runs after the handlers of all later code.
     if not os.environ.pop(_NEW_INTERPRETER, None):
         _run_template(program, int(agent), log)
     del os.environ[sources.VARIABLE]  # A process that the program starts is not part of this job.
@@ -49,7 +51,7 @@ def main() -> None:
     listen()
     first_rank.watch()
     barriers.install(program._calls)
-    atexit.register(_close_files, os.getpid())  # It runs after the program's handlers.
+    worker.append(os.getpid())
     try:
         program.run()
     except BaseException as error:
@@ -58,8 +60,8 @@ def main() -> None:
         _end(None)
 
 
-def _close_files(worker: int) -> None:
-    if worker == os.getpid():  # A fork must leave its parent's files alone.
+def _close_files(worker: list[int]) -> None:
+    if os.getpid() in worker:  # A fork must leave its parent's files alone.
         from samestep.worker.leaving.packed_files import close_packed_files
 
         close_packed_files()

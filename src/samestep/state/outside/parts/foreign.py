@@ -3,9 +3,10 @@
 import gc
 import threading
 import time
+from inspect import getattr_static
 from itertools import islice
 from operator import length_hint
-from types import GeneratorType, MethodType, MethodWrapperType
+from types import GeneratorType, MemberDescriptorType, MethodType, MethodWrapperType
 from typing import Any
 
 import numpy as np
@@ -15,7 +16,7 @@ from samestep.state.outside.interpreter import ABSENT, CannotSave
 from samestep.state.outside.kinds import attributes_of, is_a
 from samestep.state.outside.parts import iterators
 from samestep.state.outside.parts.base import FIXED, YIELD, Items, Kind, Parts
-from samestep.state.outside.parts.objects import named, set_item
+from samestep.state.outside.parts.objects import named, set_attribute, set_item
 from samestep.state.outside.parts.running import LONGEST_SKIP_S
 from samestep.state.outside.saved import Saved
 
@@ -100,15 +101,24 @@ class Seeds(Kind):
 
 
 class ThreadLocal(Kind):
-    """Its parts are what the loop's thread has in it."""
+    """Its parts are what the loop's thread has in it, but for handles, which each thread opens."""
 
     deletes = True
 
     def read(self, value: Any, saved: Saved) -> Parts:
-        return Parts(named(_of_this_thread(value)), {"(class)": type(value)})
+        held = named(attributes_of(value) | _of_this_thread(value))
+        data = {
+            key: x
+            for key, x in held.items()
+            if iterators.is_iterator(x) or not hasattr(type(x), "close")
+        }
+        return Parts(data, {"(class)": type(value)}, skipped=held)
 
     def put(self, value: Any, key: str, item: Any) -> None:
-        set_item(_of_this_thread(value), key, item)
+        if type(getattr_static(type(value), key, None)) is MemberDescriptorType:
+            set_attribute(value, key, item)
+        else:
+            set_item(_of_this_thread(value), key, item)
 
 
 def _of_this_thread(value: Any) -> Any:
