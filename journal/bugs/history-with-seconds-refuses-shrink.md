@@ -11,3 +11,5 @@
 **Test.** `test_timings_in_rows_or_in_an_epochs_meter_hold_up_no_resize`. `test_a_ranks_own_number_beside_a_timing_does` is its control.
 
 **Cost.** A digest looks at each key of each dict, in a program that has such a key. That was not timed. Rows that are tuples are still refused.
+
+**An attempt that failed.** At first a key counted in every dict. An independent test had timings under `"train"` in one, and a rank's losses in another, which a shrink then dropped. A key now counts only in a container all of whose rows spell it out with a timing.

@@ -13,3 +13,5 @@
 **Test.** `test_the_programs_own_logger_keeps_its_attributes`, with TensorBoard and W&B. Other loggers were not run.
 
 **Cost.** Loggers run on rank 0 alone, so such attributes are that rank's own data, and its loss costs a replay.
+
+**A second independent test** set `best` in `on_train_begin`, which came after the restore and undid it. A program's own logger now begins before the loop. It also showed that such a logger's list has the rows twice that a new rank 0 sends again. That is [open](logger-subclass-hears-logs-twice.md).

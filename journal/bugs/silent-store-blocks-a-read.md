@@ -12,3 +12,5 @@ A write first waits for `100 Continue`, and the read time-out did not end that w
 **Test.** `tests/stores/test_silent_store.py`, on a real socket. No job was run against such a store.
 
 **Cost.** A part of an upload of over 100 MiB is tried twice, where it was up to 25 times. An upload that is slower than 16 KiB/s fails. Other stores than S3 keep their own limits.
+
+**A regression.** An independent test paused the store for 75 s during a named checkpoint, which then ended the job. So a call that has timed out is now made again for four minutes. `test_a_stall_outlasts_the_patience_for_errors` has that.

@@ -16,3 +16,5 @@ A variable whose name is computed, or stands only in a library or a configuratio
 **Test.** `test_hosts_with_other_folders_and_settings_are_two_jobs`.
 
 **Cost.** A correct job with a `--dir` for each host, no shared folder, and a variable of its own for each host now needs `--job-name`, unless that is [a path to equal files](own-paths-refuse-launch.md). Such a launch parses the program's own modules once more.
+
+**A regression of the comparison of paths.** An independent test had two data sets with 1,000 folders each. The sample ended before any file, and the hosts trained together. A sample that is cut short now proves nothing, so such hosts need `--job-name`. `test_paths_agree_if_they_hold_the_same` has the case.

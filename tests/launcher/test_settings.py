@@ -45,6 +45,7 @@ LONG = "weights " * 100_000
         ({"a/x/y": "1", "b/x/y": "2"}, "{}/a", "{}/b", True),
         ({"a/x": "1", "b/y": "1"}, "{}/a", "{}/b", True),
         ({"a/x": "1"}, "{}/a", "{}/b", True),
+        ({f"{x}/{n}/y": x for x in "ab" for n in range(1000)}, "{}/a", "{}/b", True),
         ({}, "{}/a/cache", "{}/empty", False),
         ({"1": "", "2": ""}, "1", "2", True),
         ({}, "1/2", "1/3", True),

@@ -18,10 +18,17 @@ def unpack(shell, name, script):
     return script
 
 
-@pytest.mark.parametrize("at", [3, 5], ids=["between checkpoints", "at one"])
-def test_it_has_a_list_that_was_never_saved(shell, at):
+def test_a_fork_at_a_checkpoint_runs_nothing_and_names_what_it_lacks(shell):
     script = unpack(shell, "32862d7-carrying", "collecting_job.py")
-    shell.run("fork", "collecting", "--at", at, "--dir", "fork", script)
+    assert (
+        "replaying" not in shell.run("fork", "collecting", "--at", 5, "--dir", "fork", script).err
+    )
+    assert "without `totals`" in shell.run("run", "--dir", "fork", script, code=2).err
+
+
+def test_it_has_a_list_that_was_never_saved(shell):
+    script = unpack(shell, "32862d7-carrying", "collecting_job.py")
+    shell.run("fork", "collecting", "--at", 3, "--dir", "fork", script)
     shell.run("run", "--dir", "fork", "--coordinators", 1, script)
     assert np.load(shell.folder / "totals.npy").tolist() == list(range(4, 49, 4))
 
@@ -34,5 +41,8 @@ def test_its_callback_collects_each_step_once(shell, is_upgraded):
         assert "did not save of `rows`" in shell.run(*line, script, code=2).err
         assert str(list(range(12))) in shell.run(*line, "--recover", "origin", script).out
     shell.run("fork", "delivered", "--at", 4, "--dir", "fork", script)
-    done = shell.run("run", "--dir", "fork", "--coordinators", 1, script)
-    assert str(list(range(12))) in done.out
+    line = "run", "--dir", "fork", "--coordinators", 1, "--trust", script
+    if is_upgraded:
+        assert str(list(range(12))) in shell.run(*line).out
+    else:
+        assert "did not save of `rows`" in shell.run(*line, code=2).err

@@ -85,12 +85,13 @@ def test_data_that_holds_anything_else_is_not(case):
 @pytest.mark.parametrize(
     ("line", "keys"),
     [
-        ("x = {'a': loss, 'b': dt}; y = dict(c=dt, d=1); z['e'] = dt", {"b", "c", "e"}),
-        ("x = {'a': dt, 'b': dt, 'c': dt}; x['a'] += loss; x.update(b=loss); y = {'c': 1}", set()),
+        ("x.append({'a': loss, 'b': dt}); x.append(dict(a=dt, b=dt))", {"b"}),
+        ("y['a'] = dt; y = {'a': dt}; x.append({key: loss for key in 'a'})", set()),
+        ("x = {'a': dt}; x['a'] += loss", set()),
     ],
 )
 def test_a_key_holds_a_timing_only_if_it_gets_nothing_else(line, keys):
-    assert Timings([f"dt = time.time(); {line}"]).keys == keys
+    assert Timings([f"dt = time.time(); {line}"]).keys_in("x") == keys
 
 
 @pytest.mark.slow

@@ -3,6 +3,7 @@
 import os
 import socket
 from contextlib import suppress
+from unittest.mock import Mock
 
 import pytest
 
@@ -27,6 +28,7 @@ def test_a_silent_store_is_given_up(monkeypatch, call):
         monkeypatch.setattr(stores, "_clients", {})
         monkeypatch.setattr(s3fs.S3FileSystem, "read_timeout", 0.2)
         monkeypatch.setattr(stores, "_WRITE_S", 1.0)
+        monkeypatch.setattr(stores, "_SILENCE_S", 0.2)
         monkeypatch.setattr(patience, "PATIENCE_S", 0.2)
         with pytest.raises(OSError, match="s3://bucket/file"):
             getattr(stores.Url("s3://bucket/file"), call)(*[b"x"] * (call == "write"))
@@ -38,3 +40,10 @@ def test_a_silent_store_is_given_up(monkeypatch, call):
                 calls += 1
     assert calls <= 4
     assert calls >= 2 or call == "write"  # One dead connection must not fail a read.
+
+
+def test_a_stall_outlasts_the_patience_for_errors(monkeypatch):
+    store = Mock(**{"cat_file.side_effect": [s3fs.core.FSTimeoutError()] * 3 + [b"x"]})
+    monkeypatch.setattr(stores, "file_system", lambda *_, **__: store)
+    monkeypatch.setattr(patience, "PATIENCE_S", 0.0)
+    assert stores.Url("mock://bucket/file").read_bytes() == b"x"

@@ -178,7 +178,9 @@ def test_a_logger_is_shown_the_gradients(shell):
 
 COUNTS = """
 class Average(transformers.integrations.{}):
-    steps = 0
+    def on_train_begin(self, *arguments, **context):
+        super().on_train_begin(*arguments, **context)
+        self.steps = 0
 
     def on_step_end(self, *_, **__):
         self.steps += 1

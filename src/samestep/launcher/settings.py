@@ -52,8 +52,8 @@ def named_variables(script: str, secret: bytes) -> tuple[tuple[str, int], ...]:
 def _meanings(value: bytes) -> Iterator[bytes]:
     yield value
     with suppress(OSError):
-        if _is_path(value):
-            yield b"\0" + _sample(Path(os.fsdecode(value)))  # No value has that first byte.
+        if _is_path(value) and (sample := _sample(Path(os.fsdecode(value)))):
+            yield b"\0" + sample  # No value has that first byte.
 
 
 def _is_path(value: bytes) -> bool:
@@ -67,7 +67,7 @@ def _is_path(value: bytes) -> bool:
 
 
 def _sample(root: Path) -> bytes:
-    """A digest of the entries nearest the root. An empty folder is the same as none."""
+    """A digest of all entries, or nothing if they are too many. An empty folder is as none."""
     digest, paths = xxh3_128(), [root]
     for path in paths:
         digest.update(os.fsencode(path.relative_to(root)) + b"\0")
@@ -77,8 +77,10 @@ def _sample(root: Path) -> bytes:
             with path.open("rb") as file:
                 for at in *range(0, size, max(_PIECE, size // _PIECES)), max(size - _PIECE, 0):
                     digest.update(os.pread(file.fileno(), _PIECE, at))
-        elif path.is_dir() and len(paths) < _ENTRIES:
+        elif path.is_dir():
             names = sorted({*os.listdir(path)} - {"__pycache__", ".git"})
             digest.update(b"%d\0" % len(names) if names else b"")
-            paths += (path / name for name in names[: _ENTRIES - len(paths)])
+            if len(paths) + len(names) > _ENTRIES:
+                return b""
+            paths += (path / name for name in names)
     return digest.digest()

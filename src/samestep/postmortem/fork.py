@@ -110,15 +110,16 @@ def create_fork(
             return found
 
     if not ledger.start.settings.stateless or (checks.saved and at > checks.untouched):
-        checkpoint = None
-        if _is_worth_rebuilding(ledger, at) and workers in (None, size := _size_at(ledger, at)):
+        # A rerun writes the program's files again, so it is only for a step with no checkpoint.
+        checkpoint = _copy_checkpoint(files, ledger.history, at, folder, job)
+        size = _size_at(ledger, at)
+        if not checkpoint and _is_worth_rebuilding(ledger, at) and workers in (None, size):
             try:
                 checkpoint = rebuild(size, first=0)
             except (UsageError, SystemExit) as failure:
                 if isinstance(failure, SystemExit) and failure.code == Exit.INTERRUPTED:
                     raise
                 _tell_of_failure("the job", failure, "the fork has only what its release saved")
-        checkpoint = checkpoint or _copy_checkpoint(files, ledger.history, at, folder, job)
         if checkpoint is None:
             if at == ledger.history.origin > 0:
                 raise UsageError(

@@ -8,6 +8,7 @@ import errno
 import io
 import os
 import posixpath
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -25,6 +26,7 @@ _LASTING = {
 }
 _RIGHTS = {"ls": "list", "pipe_file": "write", "rm_file": "delete"}
 _REQUEST_BYTES = 32 << 20
+_SILENCE_S, _SILENCES = 240.0, ("ReadTimeoutError", "AioReadTimeoutError", "FSTimeoutError")
 _S3 = "s3", "s3a"
 _WRITE_S, _LEAST_BYTES_PER_S = 60.0, 16 << 10
 _clients: dict[tuple[str, int], Any] = {}  # A fork must not close its parent's connections.
@@ -83,8 +85,17 @@ class Url:
             if not missing_ok:
                 raise
 
-    @own_draws()
     def _call(self, method: str, *arguments: object, **options: object) -> Any:
+        give_up = time.monotonic() + _SILENCE_S
+        while True:
+            try:
+                return self._call_patiently(method, *arguments, **options)
+            except OSError as error:
+                if not str(error.strerror).startswith(_SILENCES) or time.monotonic() > give_up:
+                    raise
+
+    @own_draws()
+    def _call_patiently(self, method: str, *arguments: object, **options: object) -> Any:
         scheme, url = self.text.partition("://")[0], put_back(self.text)
         store, is_renewed = file_system(scheme), False
         for _ in tries():
@@ -171,7 +182,7 @@ def _new_client(scheme: str) -> Any:
         ) from None
     if scheme in _S3:
         # `Url._call` retries. Three nested layers of five tries would hold one call for half an
-        # hour. A second try is left, since one silent connection uses up all of our patience.
+        # hour. A second try is left for the parts of an upload.
         client.retries = 2
         client.config_kwargs = {"retries": {"total_max_attempts": 1}} | client.config_kwargs
     return client

@@ -16,6 +16,7 @@ from transformers import ProgressCallback
 from transformers.integrations import TensorBoardCallback, WandbCallback
 
 from samestep.core.entries import MAX_METRICS
+from samestep.state.outside.kinds import is_own_code
 from samestep.torch.sums import GRAD_NORM, LOSS
 from samestep.transformers.history import History
 from samestep.worker.job import Job
@@ -46,6 +47,13 @@ class Reporters:
         self._job = job
         if self._loggers:
             job.on_metrics(self._deliver)
+        if any(is_own_code(type(each)) for each in self._loggers):
+            # Or its `on_train_begin` would come after the restore, and undo that.
+            trainer = self._trainer
+            self._tell([], "", trainer.args, trainer.state, trainer.control, **self._context())
+
+    def _context(self) -> dict[str, Any]:
+        return {name: x for name, x in vars(self._handler).items() if name != "callbacks"}
 
     def members(self) -> list[Any]:
         return self._loggers + self._bars
@@ -89,9 +97,8 @@ class Reporters:
     def _send(self, loggers: list[Any], step: int, logs: dict[str, Any]) -> None:
         trainer, state = self._trainer, copy.copy(self._trainer.state)
         state.global_step, state.epoch, state.is_world_process_zero = step, logs.get("epoch"), True
-        context = {name: x for name, x in vars(self._handler).items() if name != "callbacks"}
         control = copy.copy(trainer.control)
-        self._tell(loggers, "on_log", trainer.args, state, control, logs=logs, **context)
+        self._tell(loggers, "on_log", trainer.args, state, control, logs=logs, **self._context())
 
     def _tell(
         self, callbacks: list[Any], event: str, args: Any, state: Any, control: Any, **context: Any

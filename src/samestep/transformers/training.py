@@ -106,8 +106,8 @@ class Training:
                 with job.unhurried():
                     self._evaluate_start_late()
             options.job = self._job = job
-            self._reporters.attach(job)
             ranks.follow(trainer, job.rank)
+            self._reporters.attach(job)
             self._exports = Exports(trainer, self.progress, job)
             self._belongings = Belongings(trainer, self._loader, self.progress)
             setattr(type(trainer), MIRRORS, self._belongings.mirrors)

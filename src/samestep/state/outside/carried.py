@@ -295,7 +295,7 @@ class Carried:
             item = without_settings(item) if change.key.endswith(NATIVE) else item
             may_differ = is_log or is_timing or self._timings.may_hold(change.name)
             parts[change.name] += (
-                [] if may_differ else [(change.label, self._digest(item, sampler))]
+                [] if may_differ else [(change.label, self._digest(change.name, item, sampler))]
             )
         digests = {name: digest_of(sorted(each)) for name, each in sorted(parts.items())}
         firsts = ((name, first) for name, first in self._borrowed.items() if name in digests)
@@ -322,7 +322,7 @@ class Carried:
     def _timings(self) -> Timings:
         return Timings.of_program()
 
-    def _digest(self, item: Any, sampler: Sampler) -> int:
+    def _digest(self, name: str, item: Any, sampler: Sampler) -> int:
         """Of all that a checkpoint would hold of it, so it is the same in any process."""
 
         def path_of(value: Any) -> Path | None:
@@ -332,7 +332,9 @@ class Carried:
             return sampler.digest(item)  # This makes no copy.
         try:
             given = sampler, self._modules, self._census
-            encoder = Encoder(*given, whole=True, is_for_digest=True, timed_keys=self._timings.keys)
+            encoder = Encoder(
+                *given, whole=True, is_for_digest=True, timed_keys=self._timings.keys_in(name)
+            )
             node = encoder.encode(item, "", path_of)
         except CannotSave:  # The next checkpoint names it.
             return 0

@@ -31,7 +31,6 @@ class Timings:
         writes: dict[Place, list[tuple[ast.expr, _Locate]]] = defaultdict(list)
         self._shared: set[str] = set()  # Other code may put more into what these names hold.
         mixed: set[Place] = set()
-        keyed: dict[str, list[tuple[ast.expr, _Locate]]] = defaultdict(list)
         modules = list(map(scopes_in, sources))
         blanks = {name for scopes in modules for name in _blank_classes(scopes[0])}
         for scopes in modules:
@@ -40,8 +39,6 @@ class Timings:
                 for target, value in _writes(scope):
                     if not _is_blank(value, blanks):
                         writes[locate(_container(target))].append((value, locate))
-                for key, value in _keyed(scope):
-                    keyed[key].append((value, locate))
                 if getattr(scope, "name", "") in _FILLING and _has_other_data(scope, scopes[0]):
                     mixed.update(locate(_container(target)) for target, _ in _writes(scope))
                 self._shared.update(locate(_container(each))[1] for each in _shared(scope))
@@ -53,8 +50,11 @@ class Timings:
             and all(_is_timed(*each, timed | {place}) for each in writes[place])
         }:
             timed |= more
-        self.keys = {key for key, x in keyed.items() if all(_is_timed(*each, timed) for each in x)}
-        """Those under which a dict gets only timings."""
+        self._keys: dict[str, set[str]] = {}
+        for (_, name), rows in writes.items():
+            for row in (each for each in rows if type(each[0]) is not _Parameter):
+                keys = _timed_keys(*row, timed)
+                self._keys[name] = self._keys.get(name, keys) & keys
         self._readings: set[str] = set()
         for _ in range(2):  # The second round finds `last = now`.
             known = [(name, x) for (_, name), each in writes.items() for x, _ in each]
@@ -91,6 +91,10 @@ class Timings:
     def has_some(self, name: str) -> bool:
         """Whether it gets timings, perhaps beside other values."""
         return _words(name)[-1][1] in self._with_some
+
+    def keys_in(self, name: str) -> set[str]:
+        """Those under which each dict that the source puts there has a timing."""
+        return self._keys.get(_words(name)[-1][1], set())
 
     def may_hold(self, name: str) -> bool:
         """Of a container or an object. Code that this cannot follow may put more into it."""
@@ -141,18 +145,14 @@ def _is_blank(node: ast.expr, classes: set[str]) -> bool:
     return all(type(x) is ast.Constant for x in (*node.args, *(x.value for x in node.keywords)))
 
 
-def _keyed(scope: ast.AST) -> Iterator[tuple[str, ast.expr]]:
-    """Each text that may become a key of a dict, with its value."""
-    pairs: list[tuple[ast.expr | None, ast.expr]] = []
-    pairs += ((x.slice, value) for x, value in _writes(scope) if type(x) is ast.Subscript)
-    for node in nodes_of(scope):
-        if type(node) is ast.Dict:
-            pairs += zip(node.keys, node.values, strict=True)
-        elif type(node) is ast.keyword and node.arg:
-            yield node.arg, node.value
-    for key, value in pairs:
-        if type(key) is ast.Constant and type(key.value) is str:
-            yield key.value, value
+def _timed_keys(row: ast.expr, locate: _Locate, timed: set[Place]) -> set[str]:
+    pairs: list[tuple[object, ast.expr]] = []
+    match row:
+        case ast.Dict(keys, values):
+            pairs += zip((getattr(key, "value", None) for key in keys), values, strict=True)
+        case ast.Call(ast.Name("dict"), [], keywords):
+            pairs += ((each.arg, each.value) for each in keywords)
+    return {key for key, value in pairs if type(key) is str and _is_timed(value, locate, timed)}
 
 
 def _words(name: str) -> list[tuple[bool, str]]:
