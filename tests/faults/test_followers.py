@@ -30,6 +30,33 @@ if "coordinator" in sys.argv:
 """
 
 
+class Starved(Cluster):
+    """The last machine seems so slow that it is best given no slot."""
+
+    hook = """
+import sys
+if "coordinator" in sys.argv:
+    import numpy as np
+    from samestep.protocol.leader import pace
+    pace.Forecast.best_counts = lambda _, slots: np.array([slots, 0])
+    pace.Forecast.step_s = lambda _, counts: float(counts[-1])
+    def learn(self, *_, **__):
+        self._rebalance(np.array(self.counts or (6, 6)), pace._Usual(1, 1, 0, 1), ())
+    pace.Pace.learn = learn
+"""
+
+
+class Crowded(Cluster):
+    """Each machine has one core, so workers sit out a step that would end no sooner with them."""
+
+    hook = """
+import sys
+if "agent" in sys.argv:
+    from samestep.system import cores
+    cores.CORES = cores.CORES[:1]
+"""
+
+
 def balancing(make, kind=Cluster, *, program=None, **options):
     return make(kind, program=PROGRAM | (program or {}), **PATIENT | options)
 
@@ -107,6 +134,16 @@ def test_a_body_that_fails_without_a_part_makes_the_job_wait_instead(make, fault
     for each in later:
         each.release()
     assert ends_as_without_faults(job, fault_free)
+
+
+@slow
+@pytest.mark.parametrize(
+    ("kind", "machines", "workers"), [(Starved, 2, 2), (Crowded, 1, 5), (Crowded, 2, 4)]
+)
+def test_a_body_that_fails_without_a_part_gets_one(make, fault_free, kind, machines, workers):
+    job = balancing(make, kind, program={"needs_parts": True}, machines=machines, workers=workers)
+    assert ends_as_without_faults(job.start(), fault_free)
+    assert len(job.passed("starting")) > machines * workers
 
 
 @slow

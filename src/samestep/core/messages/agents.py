@@ -351,7 +351,7 @@ class LoopProgress(Record, frozen=True):
 class Following(Record, frozen=True):
     """With `balance`, how a machine fares as a follower."""
 
-    needs_parts: bool = False  # The program fails on a rank with no part, so it cannot follow.
+    needs_parts: bool = False  # The program fails on a rank with no part, so each needs a slot.
     followed: bool = False  # It has followed, and has not had a vote committed since.
     caught_up: bool = False  # It follows, and all its workers wait for the results of its step.
     has_other_bits: bool = False  # A new worker has, for the committed slot that it repeated.

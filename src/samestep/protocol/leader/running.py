@@ -74,6 +74,8 @@ class Running:
         if shards.is_at_risk(term.history, view):
             term.checkpoint_schedule.hasten()
         term.routing_choice.enter_view(view)
+        if any(each.follower.needs_parts for each in term.member_heartbeats):
+            term.pace.keep_parts()
         term.pace.fit_counts(term.history.slots, term.routing_choice.sides)
         departures.review(term)
         self._has_lost_keeper = False

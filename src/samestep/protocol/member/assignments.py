@@ -221,10 +221,11 @@ class Assignments:
         workers = self._local_workers.all
         taken = {worker.local_rank: worker.run.slots for worker in workers if worker.run}
         closed = [x.local_rank for x in workers if x.absent or (x.run and not x.run.takes_slots)]
-        cores = layout.view.machines[layout.place].cores
+        cores = 0 if self._local_workers.needs_parts else layout.view.machines[layout.place].cores
         self._local_workers.dealer.deal(layout.own_slots, taken, closed, cores, layout.width)
         free = size(layout.own_slots) - sum(map(size, taken.values()))
-        owed = len(self._local_workers.present) - len(taken) if layout.all_work else 0
+        all_work = layout.all_work or self._local_workers.needs_parts
+        owed = len(self._local_workers.present) - len(taken) if all_work else 0
         return free >= owed and (not free or len(closed) < len(workers))
 
     def _grant(self, worker: Worker, now: float, *, settle: bool) -> Slots:

@@ -33,7 +33,7 @@ class LocalWorkers:
         self.dealer = Dealer(0)
         self.cut_short: set[int] = set()  # Ranks that have lost a pass, until a view says so.
         self.rewind = False  # The program failed in a pass, so all workers must go back before it.
-        self.needs_parts = False  # The program's body has failed on a follower, for lack of a part.
+        self.needs_parts = False  # The program's body has failed for lack of a part.
         self.late_metrics: LateMetrics = {}  # They go with the next vote.
         self.delivered = 0  # Likewise. See `Vote`.
         self.collects = False  # See `Delivered`.
@@ -223,6 +223,9 @@ class LocalWorkers:
             hint = SHORT_OF_MEMORY if killed else words.detail
             reason = f"{story}, {count} times.\n{hint}".strip()
             raise MustHalt(Exit.FAILED, with_traceback(reason, words.traceback))
+        if worker.last_words and run and not (run.slots or worker.in_pass or worker.in_callback):
+            # A machine that contributes may leave a worker out too. One failure may be chance.
+            self.needs_parts |= count > 1 and run.assignment.shared is not None
         # A replacement alone would skip the pass that failed, and the job would seem to succeed.
         self.rewind |= worker.failed or (worker.in_pass and not killed)
         self.replace(worker, show_stack=show_stack)

@@ -20,7 +20,7 @@ from numpy.typing import NDArray
 from samestep.core.entries import Machine, Pacing, View
 from samestep.core.reduce import tree
 from samestep.protocol.layout import ranks_by_place
-from samestep.protocol.leader.pace.counts import Counts, Forecast, rounds
+from samestep.protocol.leader.pace.counts import Counts, Forecast, rounds, with_parts
 from samestep.protocol.leader.pace.speeds import Floats, Speeds
 from samestep.protocol.shared_slots import even_counts
 
@@ -80,7 +80,7 @@ class Pace:
         self._before: tuple[tuple[int, ...], float] | None = None
         self._rest, self._next_rest = 0, _FIRST_REST
         self._usual: _Usual | None = None
-        self._is_fitted = True
+        self._is_fitted, self._keeps_parts = True, False
         self._worth_swapping: list[Slow] = []
         self._proven: set[int] = set()  # The slow places that were so with an even share too.
         self._swaps: Counter[int] = Counter()
@@ -101,6 +101,12 @@ class Pace:
         self._proven.clear()
         self.slow, self._worth_swapping, self._age, self._rest = {}, [], 0, 0
         self._decided_at = -np.inf
+
+    def keep_parts(self) -> None:
+        """From now on, leaves a slot for each worker. Call only as a view begins."""
+        if self.counts and not self._keeps_parts:
+            self._take(())
+        self._keeps_parts = True
 
     def fit_counts(self, slots: int, sides: Sequence[Sequence[int]]) -> None:
         """After a resize, goes by the known speeds at once, since an even split may be far off."""
@@ -191,6 +197,7 @@ class Pace:
         round_s = usual.round_s * self._speeds.slowness
         forecast = Forecast(self._machines, round_s, usual.send_s, usual.chance_s, sides)
         best = forecast.best_counts(int(counts.sum()))
+        best = with_parts(best, self._machines) if self._keeps_parts else best
         if forecast.step_s(counts) - forecast.step_s(best) > _LEAST_GAIN * usual.step_s:
             self._before = self.counts, usual.step_s
             self._take(tuple(best.tolist()))

@@ -32,6 +32,15 @@ def rounds(counts: Counts, machines: Sequence[Machine]) -> Floats:
     return np.asarray(np.maximum(np.ceil(counts / workers), counts / cores))
 
 
+def with_parts(counts: Counts, machines: Sequence[Machine]) -> Counts:
+    """The same slots with one for each worker, as far as they go. Those with most give."""
+    workers = np.array([machine.workers for machine in machines])
+    spare = counts - workers
+    while spare.min() < 0 < spare.max():
+        spare[[spare.argmin(), spare.argmax()]] += 1, -1
+    return np.asarray(spare + workers)
+
+
 class Forecast(NamedTuple):
     machines: Sequence[Machine]
     round_s: Floats  # By place.
