@@ -542,7 +542,7 @@ The test now excuses a host that prints this. Every other must exit 75, and ther
 
 ## Seven easings, read again
 
-This is an independent reading of the tests and the code at 17b6e1f4. No test was run for it.
+This is an independent reading of the tests and the code at 17b6e1f4. No test was run for it. The rows of E5, E6 and the seeds were updated later, with no second reader.
 
 | Easing | Verdict | What would mend it |
 | --- | --- | --- |
@@ -552,8 +552,25 @@ This is an independent reading of the tests and the code at 17b6e1f4. No test wa
 | E4. Notices to a pool with its own coordinators | **Strict for `drain`,** in `test_a_notice_costs_a_pool_with_its_own_coordinators_no_retry`. SIGTERM gives 30 s, so whether it costs a retry depends on the host's speed, and only runs by hand ask that | |
 | E4. An audited job's retry of one slot | **Strict again.** The record says whether a call is an audit, and only those are excused | |
 | E4. `not lost` after a storm | **Strict again.** A storm on two machines is excused only if the shared folder shows that a new set was formed | |
-| E5. The waits for a spare's copy | **Still eased, and the gap is the product's.** The manual says that the code is copied at the launch. `Program` copies it only once the template runs, which can be after `status` lists the agent | Copy before the agent is first heard. Then delete both calls of `await_copies` |
-| E6. `test_a_body_that_fails_without_a_part_makes_the_job_wait_instead` | **The old test was wrong for its subject, a follower, and no assertion has changed. But the case that it met is untested.** `LocalWorkers.died` sets `needs_parts` only for a worker that follows or enters. If a slow machine gets no slots, the same failure counts as a crash | A test that gives a contributor no slots. For it to pass, that failure must make the leader keep a slot for each worker |
+| E5. The waits for a spare's copy | **Still eased, and the gap is the product's.** The manual says that the code is copied at the launch. `Program` copies it only once the template runs, which can be after `status` lists the agent. A spare that copies an edit is turned away | Copy before the agent is first heard, and delete both calls of `await_copies`. Not tried: the copy needs the program's `sys.path`, so the agent would wait for its template, which can hang on a mount. With a limit on that wait, the gap stays |
+| E6. `test_a_body_that_fails_without_a_part_makes_the_job_wait_instead` | **Strict again.** The old test was wrong for its subject, a follower, but had met [a bug](bugs/contributor-without-a-part-fails-job.md). That is mended, and has a test of its own | |
 | E7. `test_a_stop_that_meets_a_late_rank_saves_the_step_before_too` | **Strict again.** Files hold the ranks until the leader has the stop, and the late one until the others cover for it. The stop is now a request, since a signal has no answer | |
-| E7. `test_a_seed_that_once_failed` | **Still loose.** It asserts nothing of what a seed meets, so a change of messages makes it any other run | For each seed, require the event behind its failure, as the test of seed 1152 of `moves` does. Or plant its bug |
+| E7. `test_a_seed_that_once_failed` | **Covered, but for one seed.** The seeds stay, as further runs. [Other tests](#the-seeds-that-once-failed) hold their bugs | |
 | E7. Forks with no checkpoint of step 0 | **Strict again.** A third of the simulated forks lack it | |
+
+## The seeds that once failed
+
+A change to the messages makes a seed another run. So each one's fix was taken out of today's code, to see which test fails. The four stories are new, in `tests/simulation/test_former_seeds.py`, and CI runs each with its bug and without.
+
+| Seed | Bug | The test that fails |
+| --- | --- | --- |
+| `job` 32107625 | A follower takes a replayed pass for new | `test_a_follower_in_a_replay_knows_which_passes_have_run_before` |
+| `links` 2081 | A coordinator that is behind deposes a sound leader | `test_the_next_after_the_leader_goes_first` |
+| `keepers` 1600 and 1603 | A moved worker lacks its rank's data | `test_a_worker_that_was_just_restored_does_not_become_rank_0_without_its_rows` |
+| `forks` 8100209 | A survivor drops a lost rank's pass in silence | `test_a_survivor_that_takes_a_lost_rank_drops_no_pass_in_silence` |
+| `pairs` 249 | A stop closes a step of a survivor's replay | The story `stop_in_a_survivors_replay` |
+| `job` 2428 | A replay that is cut short reports no lost pass | The story `cut_a_survivors_replay_short`, by a stop where the seed had a shrink |
+| `keepers` 3 | A survivor is asked for an earlier state | The story `ask_a_survivor_for_an_earlier_state`, which makes the request itself |
+| `alone` 41100095 | A stall is diagnosed after the finish | The story `report_a_stall_after_the_finish`, which makes the reports itself |
+| `job` 17571359 | A late spare resumes a stopped job | Not tried, since the fix is that no heartbeat opens a run. Five tests have `spare` and `does_not_resume` in their names |
+| `departures` 2308 | A leaver waits 64 steps for a digest | **None was shown.** Its fix went in 937332d4, with the wait that it served. A leaver now waits for copies |

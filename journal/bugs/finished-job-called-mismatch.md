@@ -10,7 +10,6 @@ that made a stall of all machines, in which a rank that has exited counts as a m
 
 **Fix.** No stall is diagnosed after the finish. The silent machine is then timed out as usual.
 
-**Test.** Seed 41100095 of `alone`, in `tests/simulation/test_seeds.py`. Any change to the messages makes it
-another run.
+**Test.** `report_a_stall_after_the_finish`, in `tests/simulation/test_former_seeds.py`.
 
 **Cost.** None.

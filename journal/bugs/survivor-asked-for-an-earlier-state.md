@@ -6,4 +6,4 @@
 
 **Fix.** A worker that is ahead of its machine supplies no follower.
 
-**Test.** That seed, in `tests/simulation/test_seeds.py`.
+**Test.** `ask_a_survivor_for_an_earlier_state`, in `tests/simulation/test_former_seeds.py`.
