@@ -6,9 +6,9 @@
 
 **Cause.** The source had marked rank 0 as a keeper, but the mark was dropped once a search named the data, even as unsaved. Unsaved data has no keepers, and counts as lost only when all workers are.
 
-**Fix.** The mark stays. Rank 0 also gets one for an unsaved container that the code after the loop names, since it exports what every rank collects. Its loss then counts as a resume.
+**Fix.** The mark stays. Rank 0 also gets one for unsaved data that the code after the loop names, since it exports what every rank collects. Its loss then counts as a resume.
 
-**Test.** `test_rows_that_cannot_be_saved_outlast_the_kill_of_rank_0`.
+**Test.** `test_rows_that_cannot_be_saved_outlast_the_kill_of_rank_0`, and `test_so_does_a_generator_that_a_pass_has_made`.
 
 **Cost.** That loss costs a short job a replay from step 0. A long one exits 2 and names the data, where it went on without it.
 

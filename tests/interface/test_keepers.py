@@ -228,6 +228,13 @@ def test_rows_that_cannot_be_saved_outlast_the_kill_of_rank_0(shell, who, end, a
     assert "[rank 0] 12\n" in run(shell, workers=3).out
 
 
+def test_so_does_a_generator_that_a_pass_has_made(shell):
+    loop = "rest = rest or (x for x in range(99)); next(rest)"
+    loop += "\nif (n, job.rank) == (7, 0): die_once()"
+    write(shell, before="rest = None", loop=loop, after="print(next(rest))")
+    assert "[rank 0] 12\n" in run(shell, workers=3).out
+
+
 def test_a_shrink_does_not_drop_the_tokens_that_a_rank_has_added(shell):
     pytest.importorskip("tokenizers")
     before = """

@@ -50,7 +50,7 @@ from samestep.state.outside.loop_places import places_of_loop
 from samestep.state.outside.made_texts import MadeTexts, made_for_one_rank
 from samestep.state.outside.memo_inputs import find_data_among_memos
 from samestep.state.outside.parts import running
-from samestep.state.outside.parts.base import CONTENT, Elements
+from samestep.state.outside.parts.base import Elements
 from samestep.state.outside.parts.held import NATIVE, Bar, find_held, is_held, without_settings
 from samestep.state.outside.parts.process import codes_in
 from samestep.state.outside.preamble import Preamble, is_record
@@ -105,7 +105,7 @@ class Carried:
         self.kept: dict[str, int | None] = {}  # What this rank keeps. See `Keepers.holders`.
         self.handed_over: tuple[str, ...] = ()  # What the step function changes and the loop uses.
         self.judged: set[str] = set()  # The last words of all that the last search has named.
-        self.results: set[str] = set()  # Unsaved containers that the code after the loop names.
+        self.results: set[str] = set()  # Unsaved data that the code after the loop names.
         self.lost: dict[str, int] = {}  # What the restore lacked, each up to a step.
         self._values, self._census, self._modules = values, Census(), frozenset(sys.modules)
         self._since, self._chances, self._has_warned = step, 1, False
@@ -270,8 +270,8 @@ class Carried:
         used = (name for name in of_body if name.rpartition(".")[2] not in self._only_printed)
         self.handed_over = tuple(sorted(used))
         self.judged = {x.rpartition(".")[2] for x in (*self.kept, *_names(search.sinks))}
-        rows = _names(x for x in search.refused if x.key == CONTENT)
-        self.results |= {x for x in rows if x.rpartition(".")[2] in self._wanted_at_the_end}
+        refused = _names(search.refused)
+        self.results |= {x for x in refused if x.rpartition(".")[2] in self._wanted_at_the_end}
         self.results &= unsaved
         return search, set(roots)
 
