@@ -64,7 +64,7 @@ made the stronger statement true, or one page left out a case that the other nam
 
 ## The second reading
 
-An independent reading of 0.5.0's manual listed 14 more. None was settled by a change of code made for it. Its 20 weakened promises have no verdicts yet.
+An independent reading of 0.5.0's manual listed 14 more. None was settled by a change of code made for it. Its 20 weakened promises have [verdicts of their own](inventory-verdicts.md).
 
 | Subject | Verdict |
 | --- | --- |
