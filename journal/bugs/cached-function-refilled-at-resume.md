@@ -1,13 +1,17 @@
-# A function under `functools.cache` was filled again at a resume
+# A cached function that reads the state is filled anew after a resume (open)
 
 **Found by** an independent test of ordinary scripts. 0.5.0 has it too.
 
-**How it showed.** A pass cached the weights at each epoch's start. A resume cached later ones, and ended in another model with exit 0.
+**How it shows.** A function under `functools.cache` returns the weights at each epoch's start. A resume or a fork within an epoch exits 0 with other weights. The program breaks the first rule.
 
-**Cause.** The search did not see into the cache.
+**Cause.** The cache lies in C, and the search does not enter it.
 
-**Fix.** A cache that has been filled since the loop began is carried data, if its function reads the state, other carried data, a variable of the loop or a global random generator. One with no limit is restored. One with a `maxsize` lies in C, and is named as unsaved. Any other cache is left alone, so a loader costs nothing.
+**An attempt that failed.** 405d4392 saved the cache of any function whose source names changing data, and named one with a `maxsize` as unsaved. An independent test showed that this harms programs which keep the rules:
 
-**Test.** `tests/state/test_hidden_data.py`.
+- A pure function that names `state` only for a length had its parent's results in a fork. So a new `--lr`, or an edit of the function, was ignored with exit 0.
+- A printed count of parameters under `lru_cache` made one kill end a long job. A call with a keyword refused a fork.
+- A cache that is cleared and refilled, or that calls another, was still missed.
 
-**Cost, and what is left.** A pure function that a pass calls counts too if it names the state, as for a length. With a `maxsize`, its long job cannot resume. What a function reaches only through an argument, such as `self`, is still [unseen](unseen-data-lost-at-resume.md).
+That is worse than the bug, so it was taken back.
+
+**Test.** An expected failure in `tests/open/test_cached_functions.py`.

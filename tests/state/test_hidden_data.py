@@ -143,15 +143,6 @@ def test_a_count_may_decide_a_write_to_optaxs_hyperparams(shell):
     assert result(run(shell, folder="fork", workers=1)) == result(run(shell, workers=1))
 
 
-@pytest.mark.parametrize("value", ["state['w'].copy()", "n", "len(rows)", "g()", "rng.random()"])
-def test_a_cache_of_what_changes_is_restored_or_named(program, value):
-    before = "rows = []; rng = random.Random(0)\ndef g(): return state['lr']\n"
-    before += "@functools.{}\ndef f(k): return " + value
-    inside = "rows.append(n); see(f(n // 2))"
-    program.write(before.format("cache"), inside).assert_resumes()
-    assert program.write(before.format("lru_cache(2)"), inside).run().carried.unsaved == ("f",)
-
-
 @pytest.mark.parametrize("cache", ["cache", "lru_cache(2)"])
 def test_the_cache_of_a_pure_function_is_no_data(program, cache):
     value = "np.random.default_rng(n).random(size), threading.Lock()"

@@ -48,7 +48,6 @@ from samestep.state.outside.kinds import is_a
 from samestep.state.outside.links import Links, as_text
 from samestep.state.outside.loop_places import places_of_loop
 from samestep.state.outside.made_texts import MadeTexts, made_for_one_rank
-from samestep.state.outside.memo_inputs import find_data_among_memos
 from samestep.state.outside.parts import running
 from samestep.state.outside.parts.base import Elements
 from samestep.state.outside.parts.held import NATIVE, Bar, find_held, is_held, without_settings
@@ -251,8 +250,6 @@ class Carried:
         search = Search(self._census, sampler, self._modules, whole=whole, uses_results=uses)
         with self._lock:
             search.run(roots, covered, in_full)
-        if find_data_among_memos(search, stack_of(roots), saved):
-            return self._search(whole=whole, in_full=in_full)
         self._judge.exempt(search, lambda name: self._timings.has_number(name))
         self._effects.look(search, stack_of(roots), has_run=self._of_passes is None)
         links = {each.label: each for each in self._links.find(roots, saved)}

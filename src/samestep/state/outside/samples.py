@@ -19,7 +19,7 @@ from samestep.device.arrays import on_device
 from samestep.state.digest import array_digest
 from samestep.state.jax import values as jax
 from samestep.state.outside.kinds import attributes_of, is_a
-from samestep.state.outside.parts import containers, foreign, kind_of, memos, objects
+from samestep.state.outside.parts import containers, foreign, kind_of, objects
 from samestep.state.outside.parts.base import BASES, Elements, Items
 from samestep.state.outside.parts.tables import Cells, is_table
 from samestep.state.outside.plain import NOT_PLAIN, plain_node
@@ -36,7 +36,7 @@ _SCALARS = type(None), bool, int, float, str, bytes
 _address = object.__hash__  # `id` would call the audit hooks, which are Python code.
 _CODE = objects.Class, objects.Function, objects.Module, objects.Globals
 # Stored samples lack what lies in these.
-_CLOSED = memos.Memo, foreign.ThreadLocal, foreign.ContextVariable
+_CLOSED = foreign.ThreadLocal, foreign.ContextVariable
 
 
 def _packed(scalars: list[Any]) -> bytes:

@@ -32,7 +32,7 @@ from samestep.state.outside.effects.loop import Loop
 from samestep.state.outside.effects.source import FUNCTIONS, Source, last_word
 from samestep.state.outside.kinds import attributes_of, is_a, is_own_code, is_scratch
 from samestep.state.outside.library_code import globals_set_by
-from samestep.state.outside.parts import kind_of, memos
+from samestep.state.outside.parts import kind_of
 from samestep.state.outside.parts.base import BASES, Items
 from samestep.state.outside.parts.objects import Instance, named
 from samestep.state.outside.plain import NOT_PLAIN, plain_node
@@ -343,7 +343,7 @@ class Calls:
             module = "" if is_a(value, ModuleType) else f"{value.__module__}."
             return wrapped or [_DATA if module == "builtins." else Library(module + value.__name__)]
         is_data = kind_of(value) or is_a(value, BASES) or plain_node(value) is not NOT_PLAIN
-        if (is_data and kind is not memos.WRAPPER) or is_own_code(kind):
+        if is_data or is_own_code(kind):
             return [Own(value)]
         kind = Logger if is_a(value, Logger | LoggerAdapter) else kind
         return wrapped or [Library(f"{kind.__module__}.{kind.__name__}")]

@@ -35,7 +35,6 @@ from samestep.state.outside.parts import (
     containers,
     foreign,
     iterators,
-    memos,
     objects,
     running,
     streams,
@@ -66,8 +65,6 @@ def kind_of(value: Any) -> Kind | None:
         if not (is_own(code) or code.co_qualname == "tqdm.__iter__"):
             return _FOREIGN
     elif is_a(value, type | ModuleType) and not is_own_code(value):
-        return None
-    if exact is memos.WRAPPER and not memos.is_own_memo(value):
         return None
     kind = _kind(exact)
     may_be_marked = kind and (exact.__dictoffset__ or type(kind) is objects.Instance)
@@ -104,7 +101,6 @@ def _kind(kind: type) -> Kind | None:
         (issubclass(kind, ModuleType), objects.Module()),
         (issubclass(kind, type), objects.Class()),
         (issubclass(kind, threading.local), foreign.ThreadLocal()),
-        (kind is memos.WRAPPER, memos.Memo()),
         (kind is ContextVar, foreign.ContextVariable()),
         (has_state_dict(kind), objects.Instance()),
         (is_plain_object and not issubclass(kind, NO_DATA), objects.Instance()),
