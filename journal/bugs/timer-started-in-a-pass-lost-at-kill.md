@@ -11,3 +11,5 @@
 **Test.** `test_a_timer_that_a_pass_has_started_outlasts_a_kill_and_a_shrink`.
 
 **Cost.** In such a program, a lost worker costs a replay from a checkpoint, and no longer a copy.
+
+**What is left.** An independent test showed that, beside data that cannot be saved, this sent each kill back to step 0. There the timer has no keeper, as before. `test_such_a_timer_does_not_send_unsaved_data_back_to_step_0` has that.

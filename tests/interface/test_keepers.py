@@ -211,6 +211,13 @@ def test_a_timer_that_a_pass_has_started_outlasts_a_kill_and_a_shrink(shell):
     assert result(run(shell, workers=2)) == 12
 
 
+def test_such_a_timer_does_not_send_unsaved_data_back_to_step_0(shell):
+    loop = "gap = last and time.time() - last; last = time.time(); locks.append(threading.Lock())"
+    loop += "\nif (n, job.rank) == (7, 1): die_once()\nif n == 0: print('first')"
+    write(shell, before="import threading; last, locks = None, []", loop=loop)
+    assert run(shell, workers=3).out.count("[rank 0] first") == 1
+
+
 def test_rows_beside_timings_outlast_a_kill(shell):
     before = "log = {'took': [], 'n': []}; note = lambda key, value: log[key].append(value)"
     loop = "log['took'].append(time.time()); note('n', n)\nif (n, job.rank) == (7, 0): die_once()"

@@ -283,7 +283,8 @@ class Carried:
                 continue
             is_number = is_a(item, int | float) and word == change.key
             is_timing = is_number and self._timings.has_number(change.name)
-            if is_timing and change.label not in search.were_none:
+            # Beside unsaved data, the loss of a keeper could end the job.
+            if is_timing and (unsaved or change.label not in search.were_none):
                 continue
             # A rank may leave with a log of its step function, a library's cache, or timings.
             is_log = (change.is_bodys or change.label in read) and word in self._only_printed
