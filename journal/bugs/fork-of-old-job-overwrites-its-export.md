@@ -6,8 +6,8 @@
 
 **Cause.** `fork` ran the program again from step 0 to rebuild its carried data, though that step had a checkpoint.
 
-**Fix.** It does so only where it must run the program anyway.
+**Fix.** That was taken back. To do it only at a step with no checkpoint was tried first, and a second independent test lost the export there too.
 
 **Test.** `tests/postmortem/test_forks_of_older_data.py`.
 
-**Cost.** A fork at a checkpoint that an older release did not save whole exits 2, and names the data.
+**Cost.** A fork whose data an older release did not save whole exits 2, and names the data.

@@ -13,4 +13,4 @@ With no launcher, the process does so as it exits. A worker that joined a job wi
 
 **Cost.** A copy or a hard link of each such file until the loop begins. A start that fails before its loop for any reason also gets its files back, even a log that it opened with `"w"`.
 
-**Not covered.** An upload, [some subprocesses](hidden-skip-exports-by-subprocess.md), a native writer other than PyTorch's and safetensors', a file for which there is no room, an interrupted `launch`, and an agent that is killed before the refusal. The export has the first weights until it is put back.
+**Not covered.** An upload, a subprocess, a native writer other than PyTorch's and safetensors', a file for which there is no room, an interrupted `launch`, and an agent that is killed before the refusal. The export has the first weights until it is put back.

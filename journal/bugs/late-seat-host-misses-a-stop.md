@@ -13,3 +13,5 @@ A late host and the first one back have the same disk and see the same folder, a
 The wait itself cannot go: whatever limit sends the late host away sends the early one away too, and then all others wait.
 
 **Tests.** `tests/launcher/test_late_seats.py` has the code. The wait is an expected failure, in `tests/open/test_late_hosts.py`.
+
+**A regression that CI found.** A host that was about to start over with other seats took that for the end of its wait, and exited 75. `test_a_new_first_host_that_comes_early_does_not_lock_the_job_out` met it under load.

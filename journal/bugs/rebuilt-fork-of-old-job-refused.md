@@ -1,16 +1,13 @@
-# A fork at a step of 0.4.0 was refused for data that `fork` had rebuilt
+# A fork at a step of 0.4.0 is refused for data that `fork` has rebuilt (open)
 
 **Found by** an independent test of upgrades. 0.5.0 has it too.
 
-**How it showed.** `fork` replayed from step 0, and its checkpoint had the program's list. The fork's run exited 2, and said that it began without that list.
+**How it shows.** `fork` replays from step 0, and its checkpoint has the program's list. The fork's run exits 2, and says that it begins without that list.
 
-**Cause.** The old ledger names the list as unsaved. Both `fork._carried` and `StateChecks.note_fork` passed such names on to the fork.
+**Cause.** The old ledger names the list as unsaved. Both `fork._carried` and `StateChecks.note_fork` pass such names on to the fork.
 
-**An attempt that failed.** `_carried` alone left them out, and `note_fork` put them back.
+**An attempt that failed.** `_carried` left them out after a replay from step 0, and `note_fork` put them back. The `Fork` entry would need a field to say that its list is complete. That was not built.
 
-**Fix.** `Fork.is_rebuilt` says that all steps were run again, at the job's size. Only what that rerun could not save is then named.
-And at a step of 0.5.0 or earlier with carried data, `fork` now replays from step 0 even if there is a checkpoint. It does so for a job of up to eight workers that took under a minute, or last ran with `--recover origin`. If that fails, it goes on as before.
+**Test.** `tests/open/test_saved_gaps.py`, as an expected failure.
 
-**Test.** `tests/postmortem/test_forks_of_older_data.py`.
-
-**Cost.** That replay, and a new field in the `Fork` entry.
+**An attempt that failed.** b111d270 had `fork` run a short job again from step 0. That [wrote over the parent's export](fork-of-old-job-overwrites-its-export.md), and was taken back.

@@ -35,11 +35,6 @@ EXPORTS = {
     "in place": ("", TEXT),
     "by a rename": ("", "np.savetxt('draft', w); os.replace('draft', 'out/model')"),
     "in a new folder": ("", f"shutil.rmtree('out'); os.mkdir('out'); {TEXT}"),
-    "by a shell": ("", "os.system(f'echo {w[0]} >out/model')"),
-    "by a subprocess": (
-        "from subprocess import run",
-        "run(['dd', 'of=model'], input=w.tobytes(), cwd='out')",
-    ),
     "torch": ("from torch import save, tensor", "save(tensor(w), 'out/model')"),
     "safetensors": (
         "",

@@ -12,9 +12,8 @@ pytestmark = pytest.mark.slow
 
 
 @open_bug("hidden-skip-exports-by-subprocess")
-def test_a_hidden_skip_keeps_an_export_that_no_command_names(shell):
-    export = "os.system(f'sh export.sh {w[0]}')"
-    (shell.folder / "export.sh").write_text("echo $1 > exported")
+def test_a_hidden_skip_keeps_an_export_that_a_subprocess_writes(shell):
+    export = "os.system(f'echo {w[0]} > exported')"
     (shell.folder / "train.py").write_text(PROGRAM.format(imports="", export=export))
     run(shell, workers=1)
     assert exported(shell) == ["28.0"]

@@ -1,4 +1,4 @@
-"""A fork rebuilds the carried data that the release of its parent did not save whole."""
+"""A fork names the carried data that the release of its parent did not save whole."""
 
 import shutil
 import tarfile
@@ -6,6 +6,7 @@ import tarfile
 import numpy as np
 import pytest
 
+from tests.open.expected import expect, open_bug
 from tests.postmortem.test_released_runs import RELEASED
 
 pytestmark = pytest.mark.slow
@@ -26,10 +27,14 @@ def test_a_fork_at_a_checkpoint_runs_nothing_and_names_what_it_lacks(shell):
     assert "without `totals`" in shell.run("run", "--dir", "fork", script, code=2).err
 
 
+@open_bug("rebuilt-fork-of-old-job-refused")
 def test_it_has_a_list_that_was_never_saved(shell):
     script = unpack(shell, "32862d7-carrying", "collecting_job.py")
     shell.run("fork", "collecting", "--at", 3, "--dir", "fork", script)
-    shell.run("run", "--dir", "fork", "--coordinators", 1, script)
+    job = shell.start("run", "--dir", "fork", "--coordinators", 1, script)
+    if code := job.process.wait():
+        assert code == 2 and "this fork begins without `totals`" in job.err
+    expect(code == 0)
     assert np.load(shell.folder / "totals.npy").tolist() == list(range(4, 49, 4))
 
 

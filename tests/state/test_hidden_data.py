@@ -28,6 +28,11 @@ CHANGED = {
         "class A(threading.local): pass\nx = A(); x.k = []",
         "x.k.append(n); see(x.k)",
     ),
+    "a thread's own object with a `close`": (
+        "threading",
+        "class A:\n def close(self): pass\nx = threading.local(); x.a = A(); x.a.k = 0",
+        "x.a.k += 1; see(x.a.k)",
+    ),
     "a context": (
         "contextvars",
         "x = contextvars.ContextVar('x')",

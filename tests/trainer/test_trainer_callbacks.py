@@ -202,6 +202,13 @@ def test_the_programs_own_logger_keeps_its_attributes(shell, library):
     assert json.loads(kept(run(shell, "--workers", 2))) == 12
 
 
+def test_and_a_list_of_its_own_holds_up_no_growth(shell):
+    callback = COUNTS.format("TensorBoardCallback").replace("= 0", "= []").replace("+= 1", "+= [1]")
+    (shell.folder / "train.py").write_text(PROGRAM.format(callback=callback, seed=0))
+    run(shell, "--until", 8, code=75)
+    assert json.loads(kept(run(shell, "--workers", 2))) == [1] * 12
+
+
 ADALORA = """
 import peft, tokenizers, torch, transformers
 from samestep.transformers import TrainerMixin

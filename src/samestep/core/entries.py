@@ -395,7 +395,6 @@ class Fork(Record, frozen=True, tag=8):
     # The parent ended here, and its last pass may have set train or eval modes for that reason.
     doubts_modes: bool = False
     collects: bool = False  # As in `Delivered`. The parent may have found that only later.
-    is_rebuilt: bool = False  # All steps were run again for its checkpoint, so `carried` is all.
 
 
 class Evaluation(Record, frozen=True, tag=9):

@@ -173,6 +173,7 @@ def _serve(supervisor: "OneMachine", home: RunFolder, names: list[str]) -> RunRe
         end = supervisor.supervise()
         if (
             end.code is Exit.UNAVAILABLE
+            and end is not _OTHER_SEATS
             and shared
             and (stop := asyncio.run(supervisor.missed_stop(shared)))
         ):

@@ -23,7 +23,6 @@ from samestep.core.entries import (
     Evaluation,
     Fork,
     LateMetrics,
-    Recover,
     Start,
     View,
 )
@@ -43,7 +42,6 @@ from samestep.postmortem.rerun import (
 from samestep.postmortem.series import rows_of
 from samestep.protocol.agreement import changes_between
 from samestep.protocol.history import History, forked_job_id
-from samestep.protocol.leader.carried import REBUILD_S
 from samestep.protocol.leader.stopping import UNRECORDED, other_state
 from samestep.protocol.old_runs import lacks_modes
 from samestep.protocol.retention import File
@@ -51,11 +49,6 @@ from samestep.state.state import has_changed_modes
 from samestep.storage.checkpoints import Checkpoints
 from samestep.storage.claims import FolderClaim
 from samestep.storage.run_files import RunFiles
-
-_DOUBT = (
-    "its pass may have changed a train or eval mode. The fork trains only if its loss function "
-    "sets the modes"
-)
 
 
 def create_fork(
@@ -94,38 +87,20 @@ def create_fork(
     added: list[Checkpoint] = []
     job = forked_job_id(ledger.history.job, entry)
     checks = ledger.history.checks
-
-    def rebuild(workers: int | None, first: int | None = None) -> Checkpoint | None:
-        nonlocal entry
-        with rerun_to(at, files, ledger, script, workers, trust=trust, first=first) as rebuilt:
-            if not rebuilt.same_program and at and ledger.state(at) is None:
-                own = rebuilt.checked and own_state(at, files, ledger, workers, trust=trust)
-                _require_state(ledger, at, rebuilt, own or None)
-            history = rebuilt.files.history()
-            assert history.view is not None
-            is_whole = (history.view.start, history.view.world_size) == (0, _size_at(ledger, at))
-            found = _copy_checkpoint(rebuilt.files, history, at, folder, job)
-            if is_whole and at <= checks.older and found and found.state and found.state.searched:
-                entry, found = replace(entry, is_rebuilt=True), replace(found, delivered=0)
-            return found
-
     if not ledger.start.settings.stateless or (checks.saved and at > checks.untouched):
-        # A rerun writes the program's files again, so it is only for a step with no checkpoint.
         checkpoint = _copy_checkpoint(files, ledger.history, at, folder, job)
-        size = _size_at(ledger, at)
-        if not checkpoint and _is_worth_rebuilding(ledger, at) and workers in (None, size):
-            try:
-                checkpoint = rebuild(size, first=0)
-            except (UsageError, SystemExit) as failure:
-                if isinstance(failure, SystemExit) and failure.code == Exit.INTERRUPTED:
-                    raise
-                _tell_of_failure("the job", failure, "the fork has only what its release saved")
         if checkpoint is None:
             if at == ledger.history.origin > 0:
                 raise UsageError(
                     f"{files.given} has lost its first checkpoint: fork its parent instead"
                 )
-            checkpoint = rebuild(_size_of_rerun(ledger, at, workers))
+            workers = _size_of_rerun(ledger, at, workers)
+            with rerun_to(at, files, ledger, script, workers, trust=trust) as rebuilt:
+                if not rebuilt.same_program and at and ledger.state(at) is None:
+                    own = rebuilt.checked and own_state(at, files, ledger, workers, trust=trust)
+                    _require_state(ledger, at, rebuilt, own or None)
+                source = rebuilt.files
+                checkpoint = _copy_checkpoint(source, source.history(), at, folder, job)
         elif _doubts_modes(ledger, checkpoint, folder) and _is_of_old_release(ledger, at):
             # Its ledger does not say which pass changed a mode. A rerun of the last one does.
             try:
@@ -137,12 +112,12 @@ def create_fork(
                     if checkpoint.digest != old.digest:
                         Checkpoints([folder]).discard({(at, old.digest)}, job=job)
             except (UsageError, SystemExit) as failure:
-                _tell_of_failure(f"step {at - 1}", failure, _DOUBT)
+                _tell_of_doubt(at, failure)
         assert checkpoint is not None
         entry = replace(entry, doubts_modes=_doubts_modes(ledger, checkpoint, folder))
         names, metrics = ledger.history.names_of(at), entry.metrics.get(at - 1, {})
         added.append(replace(checkpoint, names=names, metrics=metrics, late_metrics={}))
-    entry = replace(entry, carried=_carried(ledger, entry, added[0] if added else None))
+    entry = replace(entry, carried=_carried(ledger, at, added[0] if added else None))
     entry = replace(entry, collects=ledger.history.collects)
     first = _copy_checkpoint(files, ledger.history, 0, folder, job) if at and added else None
     firsts = [replace(first, names=(), metrics={}, late_metrics={})] if first else []
@@ -184,27 +159,13 @@ def _is_of_old_release(ledger: LedgerReader, at: int) -> bool:
     return ledger.in_force(Start, at - 1).harmless is None
 
 
-def _is_worth_rebuilding(ledger: LedgerReader, at: int) -> bool:
-    """Releases up to 0.5 saved a part of the carried data at most. A resume replays as much."""
-    history = ledger.history
-    if history.origin or not 0 < at <= history.checks.older:
-        return False
-    states = filter(None, map(ledger.state, range(at, history.checks.older + 1)))
-    found = next((each for each in states if each.searched), None)
-    names = (*found.saved, *found.unsaved) if found else ()
-    policy = history.view and history.view.policy
-    may_replay = history.run_s < REBUILD_S or bool(policy and policy.recover is Recover.ORIGIN)
-    carries = any(not name.startswith(HARMLESS) for name in names)
-    return carries and may_replay and _size_at(ledger, at) <= DEFAULT_WORKERS
-
-
-def _tell_of_failure(what: str, failure: BaseException, outcome: str) -> None:
+def _tell_of_doubt(at: int, failure: BaseException) -> None:
     why = f" ({failure})" if isinstance(failure, UsageError) else ""
-    print(f"samestep: {what} could not be run again{why}, so {outcome}", file=sys.stderr)
-
-
-def _size_at(ledger: LedgerReader, at: int) -> int:
-    return ledger.in_force(View, max(at - 1, 0)).world_size
+    print(
+        f"samestep: step {at - 1} could not be run again{why}, so its pass may have changed a "
+        "train or eval mode. The fork trains only if its loss function sets the modes",
+        file=sys.stderr,
+    )
 
 
 def _load(store: Checkpoints, file: File) -> NDArray[np.uint8]:
@@ -213,7 +174,7 @@ def _load(store: Checkpoints, file: File) -> NDArray[np.uint8]:
 
 def _size_of_rerun(ledger: LedgerReader, at: int, workers: int | None) -> int | None:
     """Data in which the ranks differ comes out right only at the size that the job had."""
-    size = _size_at(ledger, at)
+    size = ledger.in_force(View, max(at - 1, 0)).world_size
     states = filter(None, map(ledger.state, range(at, ledger.history.cursor + 1)))
     state = next((each for each in states if each.searched), ledger.history.checks.last)
     if not (at and state and state.keepers):
@@ -226,16 +187,16 @@ def _size_of_rerun(ledger: LedgerReader, at: int, workers: int | None) -> int | 
     return workers or (size if own or size <= DEFAULT_WORKERS else None)
 
 
-def _carried(ledger: LedgerReader, fork: Fork, checkpoint: Checkpoint | None) -> tuple[str, ...]:
-    """What the parent had outside its state at the fork, and the checkpoint lacks.
+def _carried(ledger: LedgerReader, at: int, checkpoint: Checkpoint | None) -> tuple[str, ...]:
+    """What the parent had outside its state on entering step `at`, and the checkpoint lacks.
 
     If no search ran at that step, what the next one found may have been there already.
     """
-    if not (at := fork.step):
+    if not at:
         return ()
     then, now = LedgerReader(ledger.before(at)).history, ledger.history
     names = then.checks.left_behind * (at == then.origin)
-    names += then.checks.unsaved * (then.checks.lacks_unsaved(at) and not fork.is_rebuilt)
+    names += then.checks.unsaved * then.checks.lacks_unsaved(at)
     names += checkpoint.lacks if checkpoint else ()
     if checkpoint and (state := checkpoint.state) and state.searched:
         names += (name for name in state.unsaved if not name.startswith(HARMLESS))

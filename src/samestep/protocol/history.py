@@ -450,7 +450,7 @@ class History:
                 self.finished, self.broke_at, self.trial = False, None, None
                 self.left_at, self._break_compared, self._break_final = None, False, False
                 self.collects |= entry.collects
-                self.checks.note_fork(entry)
+                self.checks.note_fork(entry.carried)
                 self.run_s = 0.0
 
     def names_of(self, step: int) -> tuple[str, ...]:

@@ -4,7 +4,7 @@ from itertools import zip_longest
 from typing import NamedTuple
 
 from samestep.core.carried import HARMLESS, READ
-from samestep.core.entries import Fork, StateCheck, View
+from samestep.core.entries import StateCheck, View
 from samestep.core.keepers import FORESEEN, Keepers
 
 _MOST_SAVED = 32
@@ -59,9 +59,9 @@ class StateChecks:
             self.keepers[name] = Keepers(each.first, max(each.first, last), each.needed)
         self.foreseen = {x: range(y.start, min(y.stop, new)) for x, y in self.foreseen.items()}
 
-    def note_fork(self, fork: Fork) -> None:
-        lacking = self.unsaved if self.clear_from is None and not fork.is_rebuilt else []
-        self.left_behind, self.unsaved, self.nans = sorted({*lacking, *fork.carried}), [], []
+    def note_fork(self, carried: tuple[str, ...]) -> None:
+        lacking = self.unsaved if self.clear_from is None else []
+        self.left_behind, self.unsaved, self.nans = sorted({*lacking, *carried}), [], []
 
     def note(self, step: int, state: StateCheck, last_run: int, *, is_judged: bool) -> None:
         """`last_run` is the last step that was committed and not skipped.

@@ -35,32 +35,21 @@ class FormerFiles:
 
         `in_place` means that its bytes may be about to change, and not only its name.
         """
-        if self.hold(path, older_than=older_than, in_place=in_place):
-            self.mark(path)
-
-    def hold(self, path: str, *, older_than: float, in_place: bool) -> bool:
-        """Like `keep`, but the file goes back only after `mark`. Returns whether it is held."""
         kept = self._place_of(path)
         draft = kept.with_suffix(f".{os.getpid()}")
         with suppress(OSError):
             before = os.lstat(path)
             is_old = stat.S_ISREG(before.st_mode) and before.st_mtime < older_than
-            if not (is_old and before.st_size) or self._is_closed:
-                return False
+            if not (is_old and before.st_size) or kept.exists() or self._is_closed:
+                return
             self.folder.mkdir(0o700, exist_ok=True)
             try:
-                if not kept.exists():
-                    _duplicate(Path(path), draft, may_link=not in_place)
-                    if draft.stat().st_mtime_ns == before.st_mtime_ns:
-                        draft.rename(kept)
+                _duplicate(Path(path), draft, may_link=not in_place)
+                if draft.stat().st_mtime_ns == before.st_mtime_ns:
+                    draft.rename(kept)
+                    kept.with_suffix(".path").symlink_to(path)
             finally:
                 draft.unlink(missing_ok=True)
-            return kept.exists()
-        return False
-
-    def mark(self, path: str) -> None:
-        with suppress(OSError):
-            self._place_of(path).with_suffix(".path").symlink_to(path)
 
     def forget(self, path: str) -> None:
         with suppress(OSError):

@@ -20,7 +20,8 @@ _COUNTS = struct.Struct("=124xQQ")  # An attribute with tcp_info: bytes acknowle
 def carried() -> dict[str, int]:
     """By what a descriptor of the socket links to. Empty where the kernel does not tell."""
     counts = {}
-    for family in socket.AF_INET, socket.AF_INET6:
+    # A dump can pass over a socket if others close meanwhile, so each is made twice.
+    for family in (socket.AF_INET, socket.AF_INET6) * 2:
         with suppress(OSError, struct.error):
             for message in _dump(family):
                 counts[f"socket:[{_INODE.unpack_from(message)[0]}]"] = _count(message)

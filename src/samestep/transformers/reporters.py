@@ -47,10 +47,12 @@ class Reporters:
         self._job = job
         if self._loggers:
             job.on_metrics(self._deliver)
-        if any(is_own_code(type(each)) for each in self._loggers):
+        if own := [each for each in self._loggers if is_own_code(type(each))]:
             # Or its `on_train_begin` would come after the restore, and undo that.
-            trainer = self._trainer
-            self._tell([], "", trainer.args, trainer.state, trainer.control, **self._context())
+            given = self._trainer.args, self._trainer.state, self._trainer.control
+            self._tell([], "", *given, **self._context())
+            for each in () if self._begun else own:  # A new rank is given rank 0's attributes.
+                each.on_train_begin(*given, **self._context())
 
     def _context(self) -> dict[str, Any]:
         return {name: x for name, x in vars(self._handler).items() if name != "callbacks"}

@@ -149,7 +149,7 @@ class Loop:
         """Call at the end of `join`, if the job has committed steps."""
         if not (self._state.values or self._lacks_last_data):
             return
-        self._overwrites.watch(self.self_check.snapshot_size)
+        self._overwrites.watch()
         self._may_skip = not self._again.skips
         if self._may_skip or self._again.as_before:
             texts = {path: text for (_, path), text in own_files().texts.items()}

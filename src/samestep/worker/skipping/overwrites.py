@@ -1,13 +1,10 @@
 """Hears of each file that is about to be emptied, replaced or deleted before the loop.
 
 It hears Python's own calls, and the native writers of weights. See `storage.former_files`.
-Of a subprocess it knows only which of the files that its command names have changed while it ran.
 """
 
 import atexit
 import os
-import re
-import shlex
 import sys
 import tempfile
 import time
@@ -30,19 +27,15 @@ _NATIVE_WRITERS = {
     "safetensors.torch": "serialize_file",
     "safetensors.numpy": "serialize_file",
 }
-_SPAWNS = "os.system", "subprocess.Popen"
-_MOST_WORDS = 100  # Of a command.
 
 
 class Overwrites:
     def __init__(self) -> None:
-        self._named: dict[str, tuple[int, int] | None] = {}  # By the subprocesses that run now.
         self._former: FormerFiles | None = None
         self._since, self._patches, self._pid = time.time(), Patches(), os.getpid()
 
-    def watch(self, state_bytes: int) -> None:
+    def watch(self) -> None:
         """Call at the end of `join`, if the job has committed steps."""
-        self._largest_export = 4 * state_bytes + (16 << 20)  # A command may also name a corpus.
         if (program := Program.running) and program.former_files:
             folder, self._since = program.former_files, program.sources.launched_at
         elif hasattr(sys.modules["__main__"], "__file__"):  # A notebook outlives its job.
@@ -55,9 +48,6 @@ class Overwrites:
             return
         self._former = FormerFiles(Path(folder).resolve())
         audit.listen(("open", "os.rename", "os.remove"), self._hear)
-        audit.listen(_SPAWNS, self._hear_spawn)
-        self._patches.around("os", "system", self._awaiting)
-        self._patches.around("subprocess", "Popen.wait", self._awaiting)
         for module, name in _NATIVE_WRITERS.items():
             self._patches.around(module, name, self._saving)
             if module not in sys.modules:
@@ -94,29 +84,6 @@ class Overwrites:
                 self._keep(old, old_folder)
                 self._keep(new, new_folder)
 
-    def _hear_spawn(self, event: str, arguments: tuple[Any, ...]) -> None:
-        if not (former := self._former):
-            return
-        command, folder = (arguments[0], None) if event == "os.system" else arguments[1:3]
-        for word in _words(command):
-            with suppress(OSError, ValueError, TypeError):
-                path = os.path.realpath(os.path.join(os.fsdecode(folder or ""), word))
-                if os.path.getsize(path) <= self._largest_export and (
-                    SecondStart.current.skips
-                    or former.hold(path, older_than=self._since, in_place=True)
-                ):
-                    self._named[path] = _version(path)
-
-    @contextmanager
-    def _awaiting(self, *_: object) -> Iterator[None]:
-        try:
-            yield
-        finally:
-            named, self._named = self._named, {}
-            for path, version in named.items():
-                if (former := self._former) and _version(path) != version:
-                    (former.forget if SecondStart.current.skips else former.mark)(path)
-
     @contextmanager
     def _saving(self, *arguments: object) -> Iterator[None]:
         for each in arguments:
@@ -143,21 +110,3 @@ class Overwrites:
                 former.forget(path)
             else:
                 former.keep(path, older_than=self._since, in_place=in_place)
-
-
-def _version(path: str) -> tuple[int, int] | None:
-    with suppress(OSError):
-        status = os.stat(path)
-        return status.st_ino, status.st_mtime_ns
-    return None
-
-
-def _words(command: Any) -> list[str]:
-    """All that may be a path, in a shell's line or in a list of arguments."""
-    words: list[str] = []
-    for each in (command if isinstance(command, list | tuple) else [command])[:_MOST_WORDS]:
-        with suppress(ValueError, TypeError):
-            text = os.fsdecode(each)
-            words += [text, *re.findall(r"""[^\s<>|&;=,()'"]+""", text)]
-            words += shlex.split(text)
-    return list(dict.fromkeys(words))[:_MOST_WORDS]

@@ -13,7 +13,7 @@ import numpy as np
 
 from samestep.state.outside.frames import yields_before
 from samestep.state.outside.interpreter import ABSENT, CannotSave
-from samestep.state.outside.kinds import attributes_of, is_a
+from samestep.state.outside.kinds import attributes_of, is_a, is_own_code
 from samestep.state.outside.parts import iterators
 from samestep.state.outside.parts.base import FIXED, YIELD, Items, Kind, Parts
 from samestep.state.outside.parts.objects import named, set_attribute, set_item
@@ -110,7 +110,7 @@ class ThreadLocal(Kind):
         data = {
             key: x
             for key, x in held.items()
-            if iterators.is_iterator(x) or not hasattr(type(x), "close")
+            if iterators.is_iterator(x) or is_own_code(type(x)) or not hasattr(type(x), "close")
         }
         return Parts(data, {"(class)": type(value)}, skipped=held)
 
