@@ -272,25 +272,16 @@ def test_a_stop_that_lacks_a_machine_saves_no_state_that_the_step_function_has_s
     assert (samestep.load_state(shell.folder / "run", 3)["w"] == 3).all()
 
 
-def kill_while_shifted(shell):
-    """Returns the exit code of a job that has lost a worker, and the line that resumes it."""
+@pytest.mark.parametrize("layout", ["--workers", "--machines"])
+def test_a_new_worker_gets_no_shifted_state(shell, layout):
     program = SHIFTING.replace('"n", 1', '"n", state["w"][0]').replace("for _ in", "for _, n in")
     program = program.replace('state["w"] += 1', 'state["w"][:] = n / 3 + 0.75')
     dies = """while not (os.path.exists("held0") and os.path.exists("held1")): pass
                     os.path.exists("died") or (open("died", "w"), signal.raise_signal(9))"""
     program = f"import os{program.replace('signal.pause()', dies)}print('ends at', state['w'][0])"
     (shell.folder / "train.py").write_text(program)
-    line = "run", "--workers", 3, "--dir", "run", "train.py"
-    first = shell.start(*line)
-    shell.until(lambda: first.process.poll() is not None)
+    assert shell.run("run", layout, 3, "--dir", "run", "train.py").out.count("ends at 33.0") == 3
     assert (shell.folder / "died").exists()
-    return first.process.returncode, line
-
-
-def test_a_copy_of_a_shifted_state_spoils_no_committed_step(shell):
-    code, line = kill_while_shifted(shell)
-    assert code in (0, 4)
-    assert shell.run(*line).out.count("ends at 33.0") == 3
 
 
 def test_diff_and_fork_tell_jobs_apart_that_differ_only_in_their_pieces(shell):

@@ -351,6 +351,7 @@ class Loop:
             except Abandoned:
                 pass
             finally:
+                self._session.shifts.end_body()
                 step.parts.streams.close()
                 run.release()
                 if self._sharded:
@@ -385,6 +386,8 @@ class Loop:
         if go.assignment.action is Action.RUN:
             self_check.begin_body()
             run.handed_over, run.is_by_step = self_check.handed_over, self.is_by_step
+            if self.is_by_step and not self._sharded:  # A sharded donor's run is dropped.
+                session.shifts.begin_body(self._state.values, lambda: session.snapshot(step.number))
             if go.assignment.duty and not run.handed_over:
                 self._repeat(body, run, go.assignment.duty.repeated)
             value = self._run_body(body, step, run)

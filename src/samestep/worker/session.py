@@ -54,6 +54,7 @@ from samestep.transport.channel import Channel
 from samestep.transport.memory import Bytes
 from samestep.worker.leaving.quietly import exit_quietly
 from samestep.worker.seen import seen
+from samestep.worker.shifts import Shifts
 from samestep.worker.snapshot_memory import SnapshotMemory
 from samestep.worker.start.own_job import start_own_job
 from samestep.worker.start.program import Program
@@ -71,6 +72,7 @@ class Session:
         self.launched = launched  # False under plain `python`.
         self.pool = memory.Pool()
         self.snapshots = SnapshotMemory()
+        self.shifts = Shifts()
         self.donated_step: int | None = None
         self.state: State | None = None
         self.carried_bytes: Callable[[], bytes] = bytes
@@ -285,7 +287,8 @@ class Session:
 
     def _donate(self, step: int) -> None:
         self.donated_step = step
-        snapshot = self.snapshot(step)
+        unshifted = self.shifts.unshifted
+        snapshot = self.snapshot(step) if unshifted is None else unshifted
         is_enough = not (step and self.copy_lacks_data())
         self.queue(Donation(step, block_sizes(snapshot), is_enough), snapshot)
         self.flush()  # Send it now. If the job is finishing, no later message would flush it.

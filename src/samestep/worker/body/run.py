@@ -262,6 +262,7 @@ class BodyRun:
         with self._lock:
             self.check_open()
             self.opinions.end_stage()
+            self._session.shifts.note_wait()
             while self._more_results and name not in self._results:
                 self._receive()
             if name not in self._results and threads.others():
