@@ -11,8 +11,8 @@ program in which one rank alone changes the weights looks exactly the same: it w
 
 ## The design
 
-A `Finding` in the ledger names the machine. Nothing is committed until new workers have replayed from before it was last sound: the *review*. All of that follows from the ledger, so a new leader or a resume does the same. No entry
-says that a review has failed. A resume simply makes it again, and so passes if the failure was itself a fault.
+A `Finding` in the ledger names the machine. Nothing is committed until new workers have replayed from before it was last sound: the *review*. All of that follows from the ledger, so a new leader or a resume does the same. A review
+that has failed [stays failed](bugs/suspect-with-new-dir-reviews-itself.md).
 
 **Counting.** A vote lists each rank that has digested its state, and a digest only for those that dissent. So sound votes still merge, and a difference inside one machine gets to the leader too.
 Once a tally has a difference, nothing but a finding or a halt may end the view, or a fault in that moment would lose it.
@@ -78,7 +78,7 @@ and 143 blamed the program. The referee checks each of these from its own accoun
 
 ## Left open
 
-- `odd-machine-halts-a-replay` does not fall to this. There all states agree, and it is the sums that differ from the ledger, which says nothing of any one machine. An audit of the replayed step could.
+- `odd-machine-halts-a-replay` does not fall to this. There all states agree, and it is the sums that differ from the ledger, which says nothing of any one machine. An audit of the replayed step now does, given three machines.
 - A retry for another fault, between a flip and its comparison, gives other bits, and exits 4 with no finding.
 - With `copies=1`, nothing is compared with a holder's piece.
 - A program that differs at random can have a sound machine kept out, for as long as it takes to differ on another. The job then halts, and clears that machine.

@@ -5,7 +5,9 @@
 **How it shows.** Every machine is lost. One of those that return describes itself like the job's, and computes other bits. The replay differs from the ledger, and the job exits 4. No commit changes.
 By that list, other bits in a newcomer's update, or in a job whose slots do not move, end the same way.
 
-**Why it is open.** The ledger has digests of whole steps, so it cannot say which machine differed, and the program may be at fault.
+**Mended in part.** Among three machines or more, [the step is audited](suspect-halts-a-later-replay.md) and the machine is kept out: `test_a_machine_with_other_bits_is_outvoted_in_a_pools_replay`.
+
+**Why it is open** on two machines. The ledger has digests of whole steps, so it cannot say which machine differed, and the program may be at fault.
 
 | Option | Why it was not built |
 | --- | --- |

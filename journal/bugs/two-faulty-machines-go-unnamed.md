@@ -1,12 +1,15 @@
-# Two machines that err at once stop the job, and neither is named
+# Two machines that erred at once stopped the job, and neither was named
 
-**Open.** It was found by an independent test, in which the program planted the faults.
+**Found by** an independent test, in which the program planted the faults.
 
-**How it shows.** Two of five machines each flip another bit at one step. The job exits 4 with no suspect, though three machines agree. The fork that it prints ends with the right model.
+**How it showed.** Two of five machines each flipped another bit at one step. The job exited 4 with no suspect.
 
-**Cause.** `leader/odd_states.py` makes a finding only if a single machine explains the difference. Two odd ranks are far more often the program's doing. For slots, `Verdict.blames_program` likewise gives up
-once a machine is both outvoted and upheld, or a slot has no majority.
+**Cause.** A finding could name only one machine.
 
-**Mended in part.** If a minority of the machines differ in their states, the halt's message names them. They do not become suspects, and wrong slots are still unnamed.
+**Fix.** A `Finding` lists the `others` that were outvoted with it, on states or slots. Each state needs its own evidence of a fault, and no suspect gets a rank of the others.
 
-**Tests.** `test_two_machines_that_differ_from_three_are_both_named` passes. `test_three_sound_machines_outvote_two_faulty_ones`, in `tests/open/test_two_faulty_machines.py`, is expected to fail. Neither covers slots.
+**Tests.** `test_three_sound_machines_outvote_two_faulty_ones`, `test_flips_that_follow_two_ranks_are_the_programs` and `test_two_machines_with_wrong_slots_in_one_step_both_become_suspects`.
+
+**Cost.** `Finding` has a new field with a default.
+
+**Left.** The job still exits 4 if two states are wrong alike, if two of a slot's three machines err, or if two machines have wrong pieces.

@@ -4,7 +4,7 @@ import pytest
 
 from tests.faults.pools import ENDLESS, Pool, stops_in_fixed_bits
 from tests.faults.test_newcomers import is_turned_away, with_hook
-from tests.faults.test_wrong_states import UNTIMED, Job, model
+from tests.faults.test_wrong_states import LARGE, UNTIMED, WHEN, Job, model
 from tests.interface.small_jobs import status, write
 
 pytestmark = pytest.mark.slow
@@ -69,3 +69,15 @@ def test_a_machine_with_other_bits_is_outvoted_in_a_pools_replay(make, fault_fre
     pool.add()
     pool.has(3)
     stops_in_fixed_bits(pool, fault_free)
+
+
+def test_a_failed_review_stays_failed_though_a_later_one_repeats_the_error(shell):
+    is_due = "step.number == 11 and part.slot > 5"
+    factor = f"1.5 if {is_due} and (is_first or os.path.exists('again')) else 1"
+    job = Job(
+        shell, size=16 * LARGE, factor=factor, loop=f"if {WHEN['once']}: flip(state['w'][9:], 3)"
+    )
+    halted = job.with_fault(code=4)
+    assert "Step 11 is the first that is wrong" in halted.messages[-1]
+    (shell.folder / "again").touch()
+    assert job.run(code=4).messages[-1] == halted.messages[-1]

@@ -18,7 +18,7 @@ import samestep
 from . import network, pool_check, pool_model
 from .cluster import Broken
 from .observer import SAMESTEP
-from .pool_churn import Churn
+from .pool_churn import LASTING, Churn
 from .pool_machines import Pool
 from .records import Loaded, Recorder, Twin
 from .workload import Spec
@@ -42,6 +42,7 @@ def parse_arguments():
     parser.add_argument("--audit", type=float, help="the job's own option")
     parser.add_argument("--faulty", action="store_true", help="with `--audit 1`: a machine errs")
     parser.add_argument("--own", action="store_true", help="it has its own coordinators")
+    parser.add_argument("--lasting", choices=LASTING, help="at the end, a fault that stays")
     parser.add_argument("--plant", choices=PLANTS, help="a fault that the check must notice")
     parser.add_argument(
         "--only",
@@ -91,6 +92,8 @@ def torment(pool, churn, args, rng):
             break
     if args.faulty:
         churn.make_faulty()
+    if args.lasting:
+        churn.outlast(args.lasting)
 
 
 def roll_back(pool, churn):

@@ -7,6 +7,7 @@ import contextlib
 import itertools
 import shutil
 import signal
+import threading
 import time
 
 from .cluster import Broken, send
@@ -24,6 +25,7 @@ FAULTS = {
     "all_go": 2,
     "strike_coordinator": 3,
 }
+LASTING = "pause", "cut", "deafen", "freeze_workers", "keep_killing"
 POINTS = "Updated", "Updated", "Updated", "Read", "Returning", "Yielded", "Joining"
 
 
@@ -110,18 +112,34 @@ class Churn:
 
     def make_faulty(self):
         """A working machine of a settled pool computes wrongly, until the job keeps it out."""
-        pool = self.pool
-        self._fill(pool.least + 1)
-        self.settle()
-        working = {worker["agent"] for worker in pool.latest["workers"]}
-        hosts = [a["address"].split(":")[0] for a in pool.latest["agents"] if a["id"] in working]
-        machine = self.rng.choice([m for m in pool.live if m.host.address in hosts])
+        pool, machine = self.pool, self._one_to_spare()
         self.note("faulty", machine)
         machine.may_exit = {2}  # As any that is turned away.
         (pool.folder / f"faulty-{machine.process.pid}").touch()
         pool.wait("it to be kept out", lambda now: any(x["kept_out"] for x in now["suspects"]))
         self._kill([machine])
         self.settle()
+
+    def outlast(self, kind):
+        """The fault stays while the shared history twice gains steps, and a checkpoint of them."""
+        pool, machine = self.pool, self._one_to_spare()
+        self.note(f"lasting {kind}", machine)
+        machine.may_exit = {2}
+        self._strike([machine])
+        with self._fault(kind, [machine]):
+            for _ in range(2):
+                goal = pool.highest + 20
+                pool.wait(f"step {goal} to be saved", lambda _, at=goal: pool.last_saved() >= at)
+            self._kill([machine])
+        self.settle()
+
+    def _one_to_spare(self):
+        pool = self.pool
+        self._fill(pool.least + 1)
+        self.settle()
+        working = {worker["agent"] for worker in pool.latest["workers"]}
+        hosts = [a["address"].split(":")[0] for a in pool.latest["agents"] if a["id"] in working]
+        return self.rng.choice([m for m in pool.live if m.host.address in hosts])
 
     def _arrival(self):
         self.note("arrival", self._start())
@@ -183,14 +201,14 @@ class Churn:
             with contextlib.suppress(shutil.Error):  # Its last processes may still be dying.
                 self._keep_disk(machine)
 
-    def _kill_workers(self, machines):
+    def _kill_workers(self, machines, how=signal.SIGKILL):
         agents = {
             agent["id"]
             for agent in self.pool.latest.get("agents", [])
             if agent["address"].split(":")[0] in [machine.host.address for machine in machines]
         }
         pids = {w["pid"] for w in self.pool.latest.get("workers", []) if w["agent"] in agents}
-        send([p for m in machines for p in m.family() if p.pid in pids], signal.SIGKILL)
+        send([p for m in machines for p in m.family() if p.pid in pids], how)
 
     def _start(self):
         down = [machine for machine in self.pool.machines if not machine.alive]
@@ -249,8 +267,24 @@ class Churn:
         yield machines
         send(processes, signal.SIGCONT)
 
-    def cut(self, machines=None):
-        ways = "both" if machines else self.rng.choice(["both", "both", "in", "out"])
+    def deafen(self, machines):
+        yield from self.cut(machines, "in")
+
+    def freeze_workers(self, machines):
+        yield from self.keep_killing(machines, signal.SIGSTOP)
+
+    def keep_killing(self, machines, how=signal.SIGKILL):
+        def strike():
+            while not over.wait(0.2):
+                self._kill_workers(machines, how)
+
+        over = threading.Event()
+        threading.Thread(target=strike, daemon=True).start()
+        yield machines
+        over.set()
+
+    def cut(self, machines=None, ways="both"):
+        ways = ways if machines else self.rng.choice(["both", "both", "in", "out"])
         self._strike(machines := machines or self._some())
         inside = [machine.host for machine in machines]
         nodes = self.pool.machines + self.pool.coordinators

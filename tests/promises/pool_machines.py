@@ -99,6 +99,12 @@ class Pool:
         self.latest, self.highest = status, max(self.highest, status["committed_steps"])
         return status
 
+    def last_saved(self):
+        """The newest checkpoint that the shared folder alone knows of and holds."""
+        command = [*SAMESTEP, "status", "--json", "--dir", self.shared]
+        done = subprocess.run(command, capture_output=True, text=True)
+        return 0 if done.returncode else max(json.loads(done.stdout)["checkpoints"], default=0)
+
     def watch(self, seconds):
         deadline = time.monotonic() + seconds
         while time.monotonic() < deadline:

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from samestep.core.entries import Policy
 from samestep.protocol.member.steps import Steps
 
-from . import pools
+from . import lasting, pools
 from .planted import plant
 from .runner import run_seed
 from .world import Violation, World
@@ -21,6 +21,12 @@ def test_a_pool_goes_on_whoever_comes():
     oddities = "program", "processor", "bits", "crashes"
     assert all(events[f"turned away for its {each}"] for each in oddities)
     assert events["all of the pool lost"] and events["proof before a witness"]
+
+
+def test_a_pool_commits_and_saves_while_one_fault_stays():
+    seeds = 0, 1, 2, 3, 7, 9, 14, 24, 25, 35
+    events = sum((run_seed("lasting", seed) for seed in seeds), Counter())
+    assert sum(events[f"for good: {kind}"] for kind in lasting.KINDS) == len(seeds)
 
 
 def test_no_set_of_coordinators_loses_what_another_has_saved():

@@ -5,6 +5,7 @@ The job commits nothing until it has passed, however often it is resumed.
 """
 
 from collections import Counter
+from collections.abc import Collection
 
 from samestep.core.entries import (
     Commit,
@@ -13,12 +14,27 @@ from samestep.core.entries import (
     Finish,
     Fork,
     Halt,
+    Machine,
     Run,
     Tie,
     Trial,
     View,
     Wrong,
 )
+
+SPOILT = "A commit is never taken back, so no resume can mend that"  # A failed review says this.
+
+
+def _host_name(machine: Machine) -> str:
+    return machine.home.partition(":/")[0].partition("#")[0]
+
+
+def _host_address(machine: Machine) -> str:
+    return machine.address.rpartition(":")[0]
+
+
+def _host_number(machine: Machine) -> str:
+    return str(machine.host_number)
 
 
 class SuspectRecord:
@@ -29,6 +45,9 @@ class SuspectRecord:
         self.kept_out: set[str] = set()  # Until the next run.
         self.in_review: list[Finding] = []
         self.tie: Tie | None = None  # It is set until a finding breaks it.
+        self.failure = ""  # Why a review has failed. Only a fork gets past that.
+        self._machines: tuple[Machine, ...] = ()
+        self._found_among: tuple[Machine, ...] = ()  # Those at the last finding or tie.
         self._run = 0
         self._view = self._found_in = 0  # The current view, and that of the last finding or tie.
 
@@ -37,11 +56,21 @@ class SuspectRecord:
         """The latest step at which the review may begin. None if there is no review."""
         return min((each.sound_at for each in (*self.in_review, self.tie) if each), default=None)
 
-    @property
-    def benched(self) -> set[str]:
-        """The machines that could repeat their own mistake in the review, and so hide it."""
-        homes = {each.machine.home for each in self.in_review if each.what.is_work}
-        return homes.union(each.machine.home for each in (self.tie.claims if self.tie else ()))
+    def benched(self, present: Collection[Machine]) -> set[str]:
+        """The machines that could repeat their own mistake in the review, and so hide it.
+
+        A suspect may come back with another folder. So any new one on its host counts as the
+        suspect, unless the job had no other host.
+        """
+        named = [each.machine for each in self.in_review if each.what.is_work]
+        named += (each.machine for each in (self.tie.claims if self.tie else ()))
+        if not (homes := {each.home for each in named}):
+            return homes
+        old = {each.home for each in self._found_among}
+        for host in _host_name, _host_address, _host_number:
+            if len({*map(host, self._found_among)}) > 1:
+                return homes | ({x.home for x in present if host(x) in map(host, named)} - old)
+        return homes
 
     @property
     def compares_states(self) -> bool:
@@ -72,15 +101,17 @@ class SuspectRecord:
         return self.sound_at is not None and view <= self._found_in
 
     def apply(self, entry: Entry) -> None:
+        if isinstance(entry, Finding | Tie):
+            self._found_in, self._found_among = self._view, self._machines
         match entry:
             case Commit() | Trial() | Finish():
                 self.in_review, self.tie = [], None
             case View():
-                self._view = entry.number
+                self._view, self._machines = entry.number, entry.machines
             case Tie():
-                self.tie, self._found_in = entry, self._view
+                self.tie = entry
             case Finding():
-                self.tie, self._found_in = None, self._view
+                self.tie = None
                 for each in reversed(entry.each):  # The last in review is a whole entry.
                     home = each.machine.home
                     self.latest[home] = each
@@ -88,6 +119,8 @@ class SuspectRecord:
                     self.of_run.add(home)
                     self.kept_out.update([home] * each.is_final)
                     self.in_review.append(each)
+            case Halt() if SPOILT in entry.reason:
+                self.failure = entry.reason
             case Halt(acquits=True):
                 settled = (x for x in self.latest.values() if x not in self.in_review)
                 self.latest = {each.machine.home: each for each in settled if each.is_final}
@@ -96,4 +129,5 @@ class SuspectRecord:
             case Run() if entry.number != self._run:
                 self._run, self.of_run, self.kept_out = entry.number, set(), set()
             case Fork():
+                self.failure = ""
                 self.latest, self.counts, self.in_review, self.tie = {}, Counter(), [], None

@@ -25,6 +25,7 @@ from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History
 from samestep.protocol.leader.proofs import fork_command
 from samestep.protocol.leader.term import Term
+from samestep.protocol.suspect_record import SPOILT
 
 _UNMOVED = "it was found wrong under the same rank before"
 _CROWDED = "half of the machines have now been found wrong"
@@ -135,7 +136,7 @@ def reseated(history: History, machines: tuple[Machine, ...]) -> tuple[Machine, 
 def for_review(term: Term, machines: tuple[Machine, ...]) -> tuple[Machine, ...] | None:
     """These machines, less those that the review must do without. None if it cannot."""
     known, roster = term.history.suspects, term.roster
-    benched, cursor = known.benched, term.history.cursor
+    benched, cursor = known.benched(machines), term.history.cursor
     rest = tuple(each for each in machines if each.home not in benched)
     if rest == machines or (rest and roster.fixed_slots and not roster.shortfall(rest)):
         return rest
@@ -191,7 +192,7 @@ def spoilt(history: History, step: int, mismatch: str) -> MustHalt | None:
     return MustHalt(
         Exit.NOT_REPRODUCIBLE,
         f"{story(finding)}, as with faulty hardware. Step {step} is the first that is wrong: "
-        f"{mismatch}. A commit is never taken back, so no resume can mend that. Leave that machine "
+        f"{mismatch}. {SPOILT}. Leave that machine "
         f"out, and go on with {fork_command(min([step, *owed[:1]]))}.{doubt}",
     )
 
@@ -201,6 +202,8 @@ def require_certainty(history: History, since: Mapping[int, int], *, is_flip: bo
 
     `since` has the step at which each rank got its state. For `is_flip`, see `Findings`.
     """
+    if history.suspects.failure:
+        raise MustHalt(Exit.NOT_REPRODUCIBLE, history.suspects.failure)
     if not history.suspects.in_review:
         return
     first, last = history.suspects.in_review[0], history.suspects.in_review[-1]

@@ -35,7 +35,9 @@ class Term:
         self.port, self.history = port, history
         self.roster = Roster(port.now(), view.policy if view else None)
         self.roster.shortfall = self._shortfall
-        self.roster.benched = lambda: history.suspects.benched
+        self.roster.benched = lambda: history.suspects.benched(
+            [each.machine for each in self.roster.heartbeats.values()]
+        )
         self._refusal = ""
         self.directive = Directive(
             number,
