@@ -545,7 +545,9 @@ class Target:
             note = self.folder.note()
             file = Path(note.secret_file) if note.secret_file else None
             # A run that is starting in a copy has yet to replace the original's addresses.
-            addresses = [] if self.folder.is_copied(note) else note.coordinators
+            # And a launch that is leaving no longer names its secret.
+            is_over = note.ended_with and not (note.launched or file)
+            addresses = [] if is_over or self.folder.is_copied(note) else note.coordinators
             with closing(Client(addresses, read_secret(file) if addresses else b"")) as client:
                 asking = asyncio.ensure_future(ask(client, give_up - time.monotonic()))
                 # During the wait the run may end, or a new run may begin on other ports.

@@ -70,7 +70,8 @@ def test_survivors_cover_a_lost_machine_evenly_and_it_comes_back(shell, rank):
     assert digest(job) == digest(start(shell, 1, 4, *arguments))
     step = next(each for each in (shrunk + 2, shrunk + 3) if each % 6 != 5)  # Not a short one.
     counts = slots_by_rank(job, step)
-    assert [counts[rank] + counts[rank + 1] for rank in (0, 2, 4)] == [8, 8, 8]
+    audits = 2 * (counts.total() > 24)  # In an audited step, each worker repeats one slot.
+    assert [counts[rank] + counts[rank + 1] for rank in (0, 2, 4)] == [8 + audits] * 3
 
 
 @slow

@@ -161,6 +161,7 @@ def test_a_job_that_lacks_a_node_for_long_is_requeued(shell):
     shell.status_when(lambda now: "1 more of 2" in now.waiting_for, target)
     (shell.folder / "hurry").touch()
     script.ends_with(75)
+    kill_all(shell)  # Slurm ends the tasks of a job whose script has exited.
     assert requeues(shell) == ["requeue 0"]
 
 

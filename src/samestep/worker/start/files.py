@@ -39,7 +39,8 @@ _SYSTEM = "/proc/", "/sys/", "/dev/", "/run/", "/var/run/"
 # Libraries keep caches, credentials and loggers' databases in these, which are meant to change.
 _OF_LIBRARIES = re.compile(r"^/(etc|usr|var/(cache|lib))/|/\.|/krb5cc|\.(db|sqlite3?)(-\w+)?$")
 _TABLES = ".csv", ".tsv", ".jsonl"
-_LEDGER = "/ledger.sqlite"  # `load_state` reads it from C, and coordinators write it.
+# `load_state` reads these from C, and coordinators write them.
+_LEDGER = "/ledger.sqlite", "/ledger.sqlite-wal", "/ledger.sqlite-shm"
 _STDLIB, _SAMESTEP = os.path.dirname(os.__file__) + "/", f"{Path(__file__).parents[2]}/"
 _EVENTS = frozenset(("open", "os.rename", "os.system", "subprocess.Popen"))
 
@@ -268,7 +269,7 @@ class Files:
         os.close(reads.log)
         self._native_reads = None
         for path, as_of in reads.read_as_of.items():
-            if not path.startswith(_SYSTEM) and not path.removesuffix("-wal").endswith(_LEDGER):
+            if not path.startswith(_SYSTEM) and not path.endswith(_LEDGER):
                 with suppress(OSError):
                     self._note_read(path, is_direct=False, as_of=as_of)
 
