@@ -2,39 +2,49 @@
 
 ## Where it stands
 
-Of the 178 known cases, 170 held in one run of all at 08226ef7. Four are open, and one has a check that cannot pass. Two were skipped for want of their Python or release, and held before the second fixes.
-`late-import-differs-between-machines-rest` no longer gets past its control. Its hosts differ in `--dir` and in a path that a variable gives, which [is now refused](bugs/two-jobs-taken-for-one.md) without `--job-name`.
-Of the 327 cases of earlier rounds, 321 held at 9f16e6aa, before most of the fixes. The other six could not run here, among them both with a real Slurm. That set has not run since.
+Of the 178 known cases, 170 held in one run of all at 08226ef7. Since then, three more have held in single runs: `late-import-differs-between-machines-rest`, `own-export-taken-for-edit-rest`, and `pool-waits-for-a-keeper`, the last by a named halt after a bounded wait.
+Two were skipped for want of their Python or release. Of the 327 cases of earlier rounds, 321 held at 9f16e6aa, before most of the fixes. Neither set has run whole since.
 
 | Open case | Class | Tried |
 | --- | --- | --- |
 | [lost-pass-counts-as-replayed-rest](bugs/lost-pass-counts-as-replayed-rest.md) | lost | Three designs failed. Its file argues that none is possible |
 | [07-lone-survivor-drift-rest](bugs/07-lone-survivor-drift-rest.md) | wrong | A replay at every loss failed 44 tests. A narrower fix is left to try |
-| [pool-waits-for-a-keeper](bugs/pool-waits-for-a-keeper.md) | hang | A rebuild from step 0 lost data, and was taken back |
-| [own-export-taken-for-edit-rest](bugs/own-export-taken-for-edit-rest.md) | stop | A fix let an operator's edit pass, and was not kept |
 
 Some cases hold by a named refusal, as their files say. Two of the tools' are mended in the manual alone.
 `python-3.14-refuses-enumerate` is mended, but its check cannot pass: it compares with an unquoted `[[ == ]]`, so the brackets around the weights are a pattern.
 
 [The README](../README.md#known-issues) and [the rarer issues](../docs/known-issues.md) list the rest. Those that end in no name have no expected failure yet.
 
-The first fixes failed CI on [a timed check](bugs/two-tests-failed-a-sound-product.md), so they land together with the second.
-The last whole CI, at 1841f054, had 9,471 passed. Its four failures were one expected failure that read other tests' source, and that is mended. One line of source and three tests have changed since.
+The first two sets of fixes landed together at f6679510, which passed CI. A whole CI of the third, at 8b9ffb7b, had 9,686 passed in its main stage, and six failures in all:
+
+| Failure | Cause | Change |
+| --- | --- | --- |
+| A new first host exited 75 | A regression of the late seat's fix | Mended |
+| `load_state` made the ledger's index an input | A regression of the read-only index | Mended |
+| `stop` asked for a secret | Its launch had dropped that from the note, but still held the folder | Mended, with no test of its own |
+| A slow transfer looked idle | Probably the kernel's dump passed over a socket. That was not shown | The dump is made twice |
+| Tasks outlived the Slurm script in a new test | Its stand-in does not end them | The test does |
+| Ten slots for eight on each machine | By the count, an audited step | The test allows one audit on each worker. It has had no second reader |
+
+With the newest libraries that pip resolved, among them torch 2.14.1, 352 tests of PyTorch, the Trainer and a silent store passed. No whole CI has run on them, and torch 2.16 is out.
 
 ## Next
 
-- **Lost or wrong, with a fix left to try:** `07-lone-survivor-drift-rest`, `changed-piece-taken-for-a-fault`, `named-functions-agree-on-the-sample`, `tar-halves-share-an-extension`,
-  `skip-overwrites-export-of-zero-first-weights`, `rank-read-by-library-goes-stale`, `hidden-skip-exports-by-subprocess`, `bars-count-beside-first-step`, `any-first-step-text-drops-bar`, the rest of `self-test-misses-frozen-files`, `no-self-test-after-an-edit`, and the two on cached paths.
-- **Hangs:** `pool-waits-for-a-keeper`, `prepare-hangs-on-other-pools`, `late-seat-host-misses-a-stop`, and the six leads of [the reading against other systems' documents](reading-against-documents.md). A silent store comes first.
-- **Narrowed, with the rest argued to be past mending:** `unseen-data-lost-at-resume`, `donor-lacks-the-change`, `guarded-call-taken-for-harmless`, `skipped-loop-has-one-state` and `earlier-list-drops-commits`.
-- **New refusals of correct programs:** hosts that differ in `--dir` and a named variable, `launch-refuses-until-before-an-edit`, what is left of `drain-of-rank-0-restarts-a-keeper` and `skip-refused-for-refilled-copy`, and a passing fault of several bits, which narrows promise 72.
+- **Lost or wrong, with a fix left to try:** `new-dir-forgets-steps-in-doubt`, which has no test, `07-lone-survivor-drift-rest`, `fork-takes-own-mistake-for-a-glitch`, `logger-subclass-hears-logs-twice`, `named-functions-agree-on-the-sample`, `tar-halves-share-an-extension`,
+  `rank-read-by-library-goes-stale-rest`, the rest of `cached-path-restored-beside-another-output`, and `torch.compile` under torch 2.4.
+- **Tried, and taken back:** `cached-function-refilled-at-resume`, `hidden-skip-exports-by-subprocess` and `rebuilt-fork-of-old-job-refused`.
+- **Narrowed, with the rest argued to be past mending:** `unseen-data-lost-at-resume`, `donor-lacks-the-change`, `guarded-call-taken-for-harmless`, `skipped-loop-has-one-state`, `changed-piece-taken-for-a-fault` and `earlier-list-drops-commits`.
+- **Hangs:** `python -m tests.promises.pool --seed 2 --seconds 0 --lasting freeze_workers` committed one step in 120 s, and was not traced. Then the rest of `prepare-hangs-on-other-pools`, `late-seat-host-misses-a-stop`, and [six waits](waits.md).
+- **New refusals of correct programs:** the loss of rank 0 ends a long job whose last lines name unsaved data, even only to close it. An import of Lightning counts as reading the rank. A passing fault of several bits needs a resume, which narrows promise 72.
+- **No independent test yet:** the suspect's new `--dir`, the shifted state, the last changes to a program's own logger, and the fixes in the table above.
+- **Tests that an independent reader found weaker:** no expected failure wants a pool to go on without a keeper. `test_stalls.py` runs no real job. The late rank's stop is a request, and no longer SIGTERM. `test_wrong_states.py` compares a set. The tests of cached paths allow reads.
+  The simulator's new `lasting` lost its fault "deaf" after a seed hung, which nobody has checked.
 - **Security:** `flood-delays-start`, `stranger-takes-name-or-lock` and `harmless-data-needs-a-seal` were not tried. A stranger's folder still chooses the names of metrics, the former stores that a moved job reads,
-  and the coordinators that a command calls.
-- **Issue 58:** rows N39 and N42, the two unexplained repeats, `Manifest.load` on a lost mount, the gaps on faulty hardware, and a simulator that leaves a fault in place.
-- **Issue 59:** the tests of E1, E4, E5 and E7, which [are still eased](changed-tests.md), the 20 weakened promises, rows N20, N22, N27, N47, U1 and U3 to U8 but U7, the slow copy's failure, CI with the newest libraries, and the release.
-- **Leads:** an upgraded job that opens a CSV in each epoch writes into the first one's; a new rank may get rank 0's path; a gzip file that is opened without `with` is corrupt after a stop; `check` passes data that a resume drops altogether; TRL's last log lacks entropy and accuracy; a history in `np.empty` blocks a shrink;
-  `zip(schedule(), steps)`; SciPy's sparse matrices, `threading.local` and `putpixel`; a copied folder that undoes a stop; an unreachable spare that takes a live seat; a newcomer with a wrong secret that deposes a waiting pool;
-  and no seat moving after the last step. Those on [saved state](leads-on-saved-state.md) and on [models and records](leads-of-models-and-records.md) have verdicts, about half of the first from reading alone.
+  and the coordinators that a command calls. An independent test also got a text through as `Random.gauss_next`.
+- **Issue 58:** `retry-beside-a-faulty-machine`, `failed-restart-fails-a-pool`, slots that do not move, and the repeats.
+- **Issue 59:** E5 and two seeds of E7 [are still eased](changed-tests.md). Then both sets of cases, upgrades, the timing of the third fixes, the slow copy's failure, CI with the newest libraries, and the release. [The verdicts](inventory-verdicts.md) on the other rows are mostly from reading.
+- **Leads that may be wrong:** a fork of a loop that draws on a palette image, or steers by `bar.n` and prints `bar.n - job.first_step`; a new rank takes rank 0's path behind `hasattr`; `hashlib`, ElementTree and SQLite in memory; `verify` exits 0 after all ledgers were lost at a finding; a slight difference in one piece may hide a large one.
+- **Leads on stops:** `row = {...}` with a timing, or equal `lil_matrix` values, refuse a shrink; a pass's forward hook and one kill exit 4; a rerun of a finished job that reads `loss` after its loop exits 1; a host said "ledger of a job that is no pool" after a wipe, once.
 
 ## Independent tests
 
@@ -56,8 +66,15 @@ The last whole CI, at 1841f054, had 9,471 passed. Its four failures were one exp
 | Carried data and the Trainer | Their second fixes | 5 | 50 of 55 runs of those scripts, and 12 of Accelerate's barriers. The Trainer's fixes met no fault |
 | Pools, audits and exports | 17b6e1f4 | 6 | A real pool turned away a hanging machine, six programs that change one rank's state were stopped, and two flips were ridden out |
 | Core, with that checker, and the last fixes | 1841f054 | 2 | Nine runs with 135 faults and 29,016 rows had no wrong bit. The record bears on 57 of the 129 promises. A Trainer was right through two kills, a resume and two resizes |
+| Core, with a checker of every promise | f6679510 | 2 | Two sharded clusters with 25 faults. 56 promises held, 4 were broken, and the record does not bear on 69 |
+| 19 new scripts | f6679510 | 10 | 13 of 14 equalled their plain twins, and 15 of 17 were right through kills |
+| Tools, stores and the guard | f6679510 | 3 | A pool on S3 with 15 faults, and about 75 commands |
+| Carried data and reruns | cc2f0322 | 10 | 62 of 66 runs of ordinary scripts |
+| Seats, pools and stores | cc2f0322 | 3 | Five storms with 84 faults, and 91 reads of a ledger through 21 kills |
+| Audits and keepers | 7a8effd2 | 4 | Six cases of outvoting, and one storm. A second failed its checker, perhaps through the harness |
+| Changed tests, and the last fixes | 8b9ffb7b | 6 | Single runs of five fixes |
 
-About forty of the finds were caused by the round's own fixes. The commonest cause was a fix that guessed from the source which data to leave out or to put back.
+In the third set of fixes, about 19 of the last four rows' 23 finds were regressions. Before it, about forty of the finds were caused by the round's own fixes. The commonest cause was a fix that guessed from the source which data to leave out or to put back.
 Five of the second fixes were taken back: a pool's rebuild, the audit of a replayed step, a late host's exit, the rule for refilled copies, and a bar's count beside `job.first_step`.
 
 **Changed tests.** Independent readers found these less strict than before:
@@ -100,4 +117,4 @@ Not measured: a sharded job's weights are now held once for each worker, and eve
 
 With an H200, torch 2.11.0 and Python 3.12, `pytest -m '' tests/device -n 12` passed all 96 tests at afc8fa51, in 240 s.
 It needed wheels of backports.zstd, msgspec, pynacl, cffi, pycparser and setuptools, and `--no-build-isolation`.
-The machine started in one of five tries. Later fixes have not run on it.
+The machine started in one of eleven tries. Later fixes have not run on it.
