@@ -552,7 +552,7 @@ This is an independent reading of the tests and the code at 17b6e1f4. No test wa
 | E4. Notices to a pool with its own coordinators | **Strict for `drain`,** in `test_a_notice_costs_a_pool_with_its_own_coordinators_no_retry`. SIGTERM gives 30 s, so whether it costs a retry depends on the host's speed, and only runs by hand ask that | |
 | E4. An audited job's retry of one slot | **Strict again.** The record says whether a call is an audit, and only those are excused | |
 | E4. `not lost` after a storm | **Strict again.** A storm on two machines is excused only if the shared folder shows that a new set was formed | |
-| E5. The waits for a spare's copy | **Still eased, and the gap is the product's.** The manual says that the code is copied at the launch. `Program` copies it only once the template runs, which can be after `status` lists the agent. A spare that copies an edit is turned away | Copy before the agent is first heard, and delete both calls of `await_copies`. Not tried: the copy needs the program's `sys.path`, so the agent would wait for its template, which can hang on a mount. With a limit on that wait, the gap stays |
+| E5. The waits for a spare's copy | **The gap is the product's, and is [an open bug](bugs/slow-spare-copies-an-edit.md) with a strict test of its own.** The two tests keep their waits. The manual says that the code is copied at the launch. `Program` copies it only once the template runs, which can be after `status` lists the agent. A spare that copies an edit is turned away | Copy before the agent is first heard, and delete both calls of `await_copies`. Not tried: the copy needs the program's `sys.path`, so the agent would wait for its template, which can hang on a mount. With a limit on that wait, the gap stays |
 | E6. `test_a_body_that_fails_without_a_part_makes_the_job_wait_instead` | **Strict again.** The old test was wrong for its subject, a follower, but had met [a bug](bugs/contributor-without-a-part-fails-job.md). That is mended, and has a test of its own | |
 | E7. `test_a_stop_that_meets_a_late_rank_saves_the_step_before_too` | **Strict again.** Files hold the ranks until the leader has the stop, and the late one until the others cover for it. The stop is now a request, since a signal has no answer | |
 | E7. `test_a_seed_that_once_failed` | **Covered, but for one seed.** The seeds stay, as further runs. [Other tests](#the-seeds-that-once-failed) hold their bugs | |
