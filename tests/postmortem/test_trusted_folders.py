@@ -193,3 +193,13 @@ def test_their_ledger_chooses_no_key_of_an_evaluation(shell, theirs, code):
     (shell.folder / theirs).unlink()
     told = shell.run(*RUN, "train.py", code=code, env={"KEY": "mine"}).err
     assert not has_run(shell) and ("the key 'ran'" in told) == bool(code)
+
+
+@pytest.mark.parametrize(("theirs", "code"), [(0.5, 0), ("ran", 2)])
+def test_their_random_generator_draws_no_text(shell, theirs, code):
+    before, after = "import random; rng = random.Random(0)", "open(str(rng.gauss_next), 'w')"
+    write(shell, before=before, loop=f"rng.random(); rng.gauss_next = {theirs!r}")
+    as_another_user(shell, *RUN, "--until", 8, "train.py", code=75)
+    write(shell, before=before, loop="rng.random()", after=after)
+    told = shell.run(*RUN, "train.py", code=code).err
+    assert not has_run(shell) and ("`rng`" in told) == bool(code)

@@ -51,8 +51,16 @@ class Meter:
         ("x = {'sum': 0}\ndef add(d, v): d['sum'] += v", "add(x, n); see(x)"),
         ("x = None", "x = {k: n for k in [*state][:2]} if n == 1 else x; see(x)"),
         ("x = set()", "x.add(n); see(x)"),
+        ("import array; x = array.array('d')", "x.append(n); see(x)"),
+        ("import io; x = io.BytesIO(bytes(range(99)))", "see(x.read(1))"),
         ("x = np.zeros(9)", "x[n] = n; see(x)"),
         ("x = np.random.default_rng(0)", "see(x.random())"),
+        ("x = np.random.RandomState(0)", "see(x.randn())"),
+        ("x = np.random.Generator(np.random.Philox(0))", "see(x.spawn(1)[0].random())"),
+        ("x = np.random.Generator(np.random.MT19937(0))", "x = x.spawn(1)[0]; see(x.random())"),
+        ("x = np.random.Generator(np.random.SFC64(0))", "see(x.random())"),
+        ("x = np.random.Generator(np.random.PCG64DXSM([1, 2]))", "see(x.random())"),
+        ("x = random.Random(0)", "see(x.gauss())"),
         ("x = random.Random(0)", "x = random.Random(x.random()); see(x.random())"),
         ("x = itertools.cycle([1, 2, 3, 4])", "see(next(x))"),
         ("x = iter(range(9))", "x = iter([*range(n, 99)]) if n == 1 else x; see(next(x))"),
@@ -102,6 +110,7 @@ DRAW = ["new", 1, "random", "Random", ["new", 0, *LIST, ["text"], {}]]
         (("args",), "hook", 1),
         (("args",), "total", 2),  # The loop writes another object's attribute of that name.
         ((), "limit", 2),
+        ((), "(text)", 2),
         (("spare",), "(content)", ["items", [1]]),
         (("get", "x"), "(keys)", ["tuple", ["text"]]),
         (("get", "x"), "x", 1),
@@ -125,3 +134,64 @@ def test_a_planted_change_is_refused_by_name(program, path, key, node):
         node[1][-1][1] = change.label
     with pytest.raises(UsageError, match="would set `planted`, outside"):
         program.run(unbroken, 3, saved=unsealed(unbroken, change))
+
+
+def twister(gauss_next):
+    return ["tuple", [3, ["tuple", [1] * 625], gauss_next]]
+
+
+def table(number, **items):
+    kind = ["named", "builtins", "dict"]
+    return ["new", number, "object", kind, None, [*items, *items.values()], {}]
+
+
+def pcg(seeds):
+    words = table(1, state=1, inc=1)
+    return [
+        "tuple",
+        [table(2, bit_generator="PCG64", state=words, has_uint32=0, uinteger=0), seeds],
+    ]
+
+
+CONFIG = ["first", [SCRIPT, "config"]]
+
+
+@pytest.mark.parametrize(
+    ("path", "key", "numbers", "text"),
+    [
+        (("rng",), "(content)", twister(0.5), twister("text")),
+        ((), "x", *(["new", 0, "random", "Random", twister(x)] for x in (0.5, "text"))),
+        (("bits",), "(content)", pcg(None), pcg("")),
+        (
+            ("bits",),
+            "(content)",
+            *(pcg(table(3, entropy=1, spawn_key=["tuple", [x]])) for x in (7, "7")),
+        ),
+        ((), "x", ["tuple", [1]], ["items", [1], "text"]),
+        ((), "x", ["tuple", [1]], ["tuple", [["items", [1], "text"]]]),
+        (("rows",), "(content)", ["items", [CONFIG]], CONFIG),  # The list would get its keys.
+        (("rows",), "(content)", ["items", [table(0, w=1)]], table(0, w=1)),
+    ],
+)
+def test_no_text_enters_within_a_form_that_holds_numbers(program, path, key, numbers, text):
+    before = "rng, bits = random.Random(0), np.random.default_rng(0)\n"
+    before += "x, rows, config = None, [], {'rate': 1}"
+    unbroken = program.write(before, "see(x, rows, config); x = n; rng, bits").run()
+    good, bad = (Change("planted", (SCRIPT, *path), key, node) for node in (numbers, text))
+    assert program.run(unbroken, 3, saved=unsealed(unbroken, good)).carried.lost == {}
+    with pytest.raises(UsageError, match="would set `planted`, outside"):
+        program.run(unbroken, 3, saved=unsealed(unbroken, bad))
+
+
+@pytest.mark.parametrize(
+    ("before", "inside"),
+    [
+        ("import io; x = io.BytesIO()", "x.write(b'text'); see(x.getvalue())"),
+        ("x = bytearray(b'mine')", "x.extend(b'text'); see(x)"),
+        ("import array; x = array.array(LETTERS)", "x.fromunicode('text'); see(x)"),
+    ],
+)
+def test_no_text_enters_a_buffer_that_the_loop_fills(program, before, inside):
+    program.write(before.replace("LETTERS", "'w' if 'w' in array.typecodes else 'u'"), inside)
+    with pytest.raises(UsageError, match="`x`"):
+        program.run(unbroken := program.run(), 3, saved=unsealed(unbroken))

@@ -10,9 +10,16 @@ from samestep.core.errors import DataError
 from samestep.device import cuda
 from samestep.state.tensors import imported_torch
 
-_BIT_GENERATORS = ("PCG64", "PCG64DXSM", "MT19937", "Philox", "SFC64")
+BIT_GENERATORS = ("PCG64", "PCG64DXSM", "MT19937", "Philox", "SFC64")
 _MT19937_WORDS, _PHILOX_WORDS = 624, 4
 _TORCH_KINDS = {"cpu": "torch", "cuda": "cuda"}  # By the generator's type of device.
+
+# Those of the dicts in the states of NumPy's generators.
+STATE_KEYS = {
+    *("bit_generator", "state", "inc", "key", "pos", "counter", "buffer", "buffer_pos"),
+    *("has_uint32", "uinteger", "has_gauss", "gauss"),
+    *("entropy", "spawn_key", "pool_size", "n_children_spawned"),
+}
 
 
 class _FromSystem(int):
@@ -35,7 +42,7 @@ def mark_system_entropy() -> None:
 def kind_of(value: Any) -> str | None:
     """The name of the generator's kind, for `with_state`. None if `value` is not a generator."""
     kind, torch = type(value), imported_torch()
-    if kind is np.random.Generator and type(value.bit_generator).__name__ in _BIT_GENERATORS:
+    if kind is np.random.Generator and type(value.bit_generator).__name__ in BIT_GENERATORS:
         return type(value.bit_generator).__name__
     if kind is np.random.RandomState and value.get_state(False)["bit_generator"] == "MT19937":
         return "RandomState"
@@ -79,7 +86,7 @@ def with_state(kind: str, state: Any, current: Any) -> Any:
         generator.set_state(torch.from_numpy(state))
     else:
         bits, seeds = state
-        classes = {name: getattr(np.random, name) for name in _BIT_GENERATORS}
+        classes = {name: getattr(np.random, name) for name in BIT_GENERATORS}
         generator = generator or np.random.Generator(classes[kind]())
         source: Any = generator.bit_generator
         if seeds and seeds["entropy"] is None:

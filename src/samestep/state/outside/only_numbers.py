@@ -37,33 +37,36 @@ class Numbers:
         self._label, self._is_draw = "", False
         self._may_repeat: dict[tuple[str, int], bool] = {}  # Each node that makes an object.
 
-    def are_all(self, node: Node, label: str, *, is_dict: bool = False) -> bool:
+    def are_all(self, node: Node, label: str) -> bool:
         self._label = label
-        return self._fits(node, is_dict=is_dict)
+        return self._fits(node)
 
-    def are_a_draw(self, node: Node, label: str) -> bool:
-        """A random generator's state has texts, which only its library gets."""
-        was, self._is_draw, self._label = self._is_draw, True, label
+    def are_items(self, node: Node, label: str, *, is_dict: bool) -> bool:
+        """They must be listed. To fill a container from a dict would give it that one's keys."""
+        self._label = label
+        return node[0] in ("items", "tuple") and self._items_fit(node[1], is_dict=is_dict)
+
+    def are_a_draw(self, kind: str | None, node: Node, label: str) -> bool:
+        """Of random generators' states, only NumPy's have texts, which NumPy chooses."""
+        is_numpys = kind in (*generators.BIT_GENERATORS, "RandomState")
+        was, self._is_draw, self._label = self._is_draw, is_numpys, label
         try:
             return self._fits(node)
         finally:
             self._is_draw = was
 
-    def _fits(self, node: Node, *, is_dict: bool = False) -> bool:
+    def _fits(self, node: Node) -> bool:
         match node:
             case None | bool() | int() | float():
                 return True
             case ["int" | "complex" | "range" | "timedelta" | "memory", *_]:
                 return True
-            case str():
-                return self._is_draw
             case ["same", label, number]:
                 return self._may_repeat[label, number]
             case ["scalar" | "elements", dtype, *_]:
                 return _is_numeric(raw_dtype(dtype))
-            case ["items" | "tuple" | "frozenset", [*items], *_]:
-                keys = len(items) // 2 if is_dict and node[0] == "items" else 0
-                return all(map(self._is_key, items[:keys])) and self._each(*items[keys:])
+            case ["tuple" | "frozenset", [*items], *_]:
+                return self._each(*items)
             case ["first", [*path]]:
                 return holds_numbers(self._find(tuple(path)))
             case ["state", name]:
@@ -78,7 +81,7 @@ class Numbers:
             case ["object", kind, option, [*items], dict(attributes), *_] if kind in _CLASSES:
                 is_dict = issubclass(_CONTAINERS[_CLASSES.index(kind)], dict)
                 is_plain = not attributes and (option in _FACTORIES or self._fits(option))
-                return is_plain and self._fits(["items", items], is_dict=is_dict)
+                return is_plain and self._items_fit(items, is_dict=is_dict)
             case ["array" | "jax", content, _]:
                 return self._fits(content)
             case ["tensor", content, _, _, grad, attributes]:
@@ -89,19 +92,26 @@ class Numbers:
                 return self._each(source, index)
             case ["blank", str(name), None, {**parts}] if name in _WRAPPERS:
                 return self._each(*(x for x in parts.values() if x != ["absent"]))
-            case ["random", "torch" | "cuda", state]:  # With no such device, it stays as it is.
-                return self._fits(state)
-            case ["random", _, state]:
-                return self.are_a_draw(state, self._label)
+            case ["random", kind, state]:
+                return self.are_a_draw(kind, state, self._label)
             case ["shared", _, *made]:
                 return self._makes_numbers(made)
         return False
 
+    def _items_fit(self, items: list[Node], *, is_dict: bool) -> bool:
+        if not is_dict:
+            return self._each(*items)
+        half = len(items) // 2
+        return all(self._pair_fits(*x) for x in zip(items[:half], items[half:], strict=True))
+
     def _each(self, *nodes: Node) -> bool:
         return all(map(self._fits, nodes))
 
-    def _is_key(self, node: Node) -> bool:
-        return (type(node) is str and node in self._keys) or self._fits(node)
+    def _pair_fits(self, key: Node, value: Node) -> bool:
+        if self._is_draw and key == "bit_generator":
+            return value in generators.BIT_GENERATORS
+        texts = generators.STATE_KEYS if self._is_draw else self._keys
+        return (key in texts if type(key) is str else self._fits(key)) and self._fits(value)
 
 
 def holds_numbers(value: Any) -> bool:

@@ -4,12 +4,15 @@ A place is judged by the path and the kind that this process has for it, and by 
 checkpoint says of it. Sealed data never comes here. See journal/trusting-a-folder.md.
 """
 
+import io
+from array import ArrayType
 from collections import defaultdict
 from collections.abc import Callable
 from typing import Any, cast
 
 from samestep.core.carried import MOST_NAMED, listed
 from samestep.core.errors import UsageError
+from samestep.state import generators
 from samestep.state.outside.changes import Change
 from samestep.state.outside.interpreter import ABSENT
 from samestep.state.outside.kinds import has_state_dict, is_a
@@ -17,7 +20,7 @@ from samestep.state.outside.loop_places import ANY_KEY, VARIABLE, Places
 from samestep.state.outside.methods import library_words
 from samestep.state.outside.only_numbers import Numbers, holds_numbers
 from samestep.state.outside.parts import containers, iterators, objects, process, running
-from samestep.state.outside.parts.base import CONTENT, KEYS
+from samestep.state.outside.parts.base import BASES, CONTENT, KEYS, Items
 from samestep.state.outside.restoring import Finder
 from samestep.state.outside.saved import Saved
 
@@ -57,13 +60,13 @@ class _Rule:
 
     def allows(self, change: Change) -> bool:
         (owner, kind, known), key, node = self._finder.find(change.path), change.key, change.node
-        if known is None:
+        if known is None or (key == CONTENT and _holds_text(owner)):
             return False
         if type(kind) is process.Process:
             is_assigned = tuple(key.split(".")[-2:]) in self._places.assigned
             return (is_assigned or process.is_mode(key)) and type(node) in (bool, int, float)
         if type(kind) is containers.Random:
-            return self._numbers.are_a_draw(node, change.label)
+            return self._numbers.are_a_draw(generators.kind_of(owner), node, change.label)
         if key.startswith(running.FOR) and node == ["first", [*known.path, ".0"]]:
             return type(kind) is running.Generator  # An expression has begun on its own source.
         parts = kind.read(owner, self._saved).values
@@ -82,9 +85,13 @@ class _Rule:
             return is_plain and all(is_open(f"[{each}") for each in set(parts[KEYS]) - set(kept))
         if key == CONTENT and not all(is_open(f"[{each}") for each in parts.get(KEYS, ())):
             return False
-        is_dict = key == CONTENT and is_a(owner, dict)
-        are_numbers = self._numbers.are_all(node, change.label, is_dict=is_dict)
-        return is_open(key) and (are_numbers or node == ["absent"])
+        if not is_open(key) or node == ["absent"]:
+            return is_open(key)
+        is_content = key == CONTENT and is_a(owner, BASES)
+        if is_content or key == iterators.TAKEN or type(parts.get(key)) is Items:
+            is_dict = is_content and is_a(owner, dict)
+            return self._numbers.are_items(node, change.label, is_dict=is_dict)
+        return self._numbers.are_all(node, change.label)
 
     def _is_written(
         self, owner: Any, kind: type, words: list[str], key: str, *, is_new: bool
@@ -97,7 +104,8 @@ class _Rule:
         if kind in (running.Frame, objects.Globals) and _is_word(key):
             return (VARIABLE, key) in assigned
         if kind in (running.Frame, running.Generator):  # Its loops, or a generator's own variables.
-            return is_named
+            is_known = not is_new or key.startswith((running.FOR, running.OPERAND, running.LOOPS))
+            return is_named and (is_known or kind is running.Generator)
         grows = (last, ANY_KEY) in assigned or (is_named and is_a(owner, defaultdict))
         if not _is_word(key):  # What it holds, or how far it has come.
             return key == CONTENT and grows if is_new else is_named
@@ -108,6 +116,13 @@ class _Rule:
             return not is_new  # As a scheduler's own method counts its steps.
         classes = (each.__name__ for each in type(owner).__mro__)
         return any((each, key) in assigned for each in (last, *classes))
+
+
+def _holds_text(owner: Any) -> bool:
+    """Its content is saved as an array of numbers, but may be a command or a pickle."""
+    return is_a(owner, bytearray | io.BytesIO) or (
+        is_a(owner, ArrayType) and owner.typecode in "uw"
+    )
 
 
 def _is_word(step: str | int) -> bool:
