@@ -12,5 +12,4 @@
 
 **Cost.** Such a command needs `SAMESTEP_TRUST=1` for a run that has ended, if its store was named with another home or under 0.5.0.
 
-**What is left.** A run that is given another `--checkpoint-dir` still reads the former ones, so the find's own check still fails on that one command.
-The ledger lists them for good, so a guard there would refuse each start in a new container of a job that has ever moved. It was not built.
+**What is left.** A run that is given another `--checkpoint-dir` [still reads the former ones](strangers-former-store-is-read.md).

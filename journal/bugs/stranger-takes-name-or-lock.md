@@ -16,7 +16,9 @@
 
 - A folder that 0.3.0 used, until this release has started in it once. There a reader's lock looks like that of a running job of 0.3.0. `/proc` cannot tell them
   apart, since it does not show a job in another container, and two jobs in one ledger would be worse than a refusal. `mkdir -m 700 .lock` in the folder ends it.
+  A prototype passed over a lock whose holder `/proc/locks` shows to be another user. The start then went ahead against a plain reader.
+  It was refused as before once that reader forked and let its first process exit, since the kernel goes on naming the dead one. And if another user got the id of a dead launcher, a live job's lock would be passed over. It was not kept.
   The expected failure is `test_a_readers_lock_does_not_hold_up_the_first_start_after_an_upgrade`.
-- A port. Another process may always listen there first.
+- A port. Another process may always listen there first, and no fix is possible, since the other hosts know only that port.
 - A file that `state` has mapped for writing. A reader's lock makes it count as shared by several workers, so a lone worker that changes it is stopped.
   To ignore such locks would let that reader hide a real sharing, and so a wrong result.
