@@ -14,6 +14,6 @@
 
 **Cost.** Loggers run on rank 0 alone, so such attributes are that rank's own data, and its loss costs a replay.
 
-**A second independent test** set `best` in `on_train_begin`, which came after the restore and undid it. A program's own logger now begins before the loop. It also showed that such a logger's list has the rows twice that a new rank 0 sends again. That is [open](logger-subclass-hears-logs-twice.md).
+**A second independent test** set `best` in `on_train_begin`, which came after the restore and undid it. A program's own logger now begins before the loop. It also showed that such a logger's list has the rows twice that a new rank 0 sends again. That is [mended](logger-subclass-hears-logs-twice.md).
 
 **A third** showed that a new rank then lacked the list that it was to be given. So `on_train_begin` of such a logger now comes on every rank, as in the stock Trainer.

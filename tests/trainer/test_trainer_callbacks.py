@@ -209,6 +209,65 @@ def test_and_a_list_of_its_own_holds_up_no_growth(shell):
     assert json.loads(kept(run(shell, "--workers", 2))) == [1] * 12
 
 
+LISTS = """
+rows = []
+
+class Average(transformers.integrations.{library}Callback):
+    def on_train_begin(self, *arguments, **context):
+        super().on_train_begin(*arguments, **context)
+        self.rows = []
+
+    def on_init_end(self, args, *_, **__):
+        args.logging_steps, args.eval_on_start = 1, True
+
+    def on_log(self, args, state, control, logs, **context):
+        super().on_log(args, state, control, logs=logs, **context)
+        {rows}.append(state.global_step)
+
+    def on_train_end(self, *_, **__):
+        print("kept", {rows})
+"""
+
+
+@pytest.mark.parametrize(
+    ("library", "rows", "workers"),
+    [("Wandb", "self.rows", 3), ("Wandb", "rows", 2), ("TensorBoard", "self.rows", 1)],
+)
+def test_a_loggers_own_list_has_each_row_once(shell, library, rows, workers):
+    pytest.importorskip(library.lower())
+    shell.environment["WANDB_MODE"] = "offline"
+    callback = LISTS.format(library=library, rows=rows)
+    (shell.folder / "train.py").write_text(PROGRAM.format(callback=callback, seed=0))
+    (shell.folder / "kill").touch()
+    run(shell, "--workers", 2, "--until", 7, code=75)
+    assert json.loads(kept(run(shell, "--workers", workers))) == [*range(13), 12]
+
+
+PASSES_ON = """
+class Average(Average):
+    heard = 0
+
+    def on_log(self, args, state, control, logs, **_):
+        {}
+        super().on_log(args, state, control, logs)
+"""
+
+
+@pytest.mark.parametrize(
+    ("line", "first"),
+    [("self.heard += 1", 1), ("state = type(state)(global_step=state.global_step + 20)", 21)],
+)
+def test_a_subclass_leaves_no_gap_in_its_loggers_rows(shell, line, first):
+    library = f"import transformers\nsteps = set()\n{BUFFERS}".replace("self.steps = set()", "pass")
+    library = library.replace("self.steps |=", "global steps; steps |=").replace("self.", "")
+    (shell.folder / "site-packages").mkdir()
+    (shell.folder / "site-packages" / "library.py").write_text(library)
+    callback = OF_A_LIBRARY + PASSES_ON.format(line)
+    (shell.folder / "train.py").write_text(PROGRAM.format(callback=callback, seed=0))
+    run(shell, "--until", 7, code=75)
+    assert json.loads(kept(run(shell))) == list(range(first, first + 12))
+
+
 ADALORA = """
 import peft, tokenizers, torch, transformers
 from samestep.transformers import TrainerMixin

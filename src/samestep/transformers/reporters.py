@@ -2,7 +2,7 @@
 
 A pass may be lost or replayed. So its numbers go into the ledger, and reach the loggers from there.
 A logger may keep rows in memory, and lose them with its process. So a new rank 0 first sends the
-earlier ones again.
+earlier ones again. `own_loggers` has the exception to both.
 """
 
 import copy
@@ -19,6 +19,7 @@ from samestep.core.entries import MAX_METRICS
 from samestep.state.outside.kinds import is_own_code
 from samestep.torch.sums import GRAD_NORM, LOSS
 from samestep.transformers.history import History
+from samestep.transformers.own_loggers import Hearer, has_own_on_log, hearer, hearers_of_old_logs
 from samestep.worker.job import Job
 from samestep.worker.step import Step
 
@@ -34,11 +35,14 @@ class Reporters:
         self._trainer, self._handler, self._history = trainer, trainer.callback_handler, history
         callbacks = self._handler.callbacks
         self._loggers = list(filter(is_logger, callbacks))
+        self._own = list(filter(has_own_on_log, self._loggers))
+        self._stock = [each for each in self._loggers if not has_own_on_log(each)]
         self._bars = [each for each in callbacks if isinstance(each, ProgressCallback)]
         self._job: Job | None = None
         self._begun = False
         self._not_set_up = [x for x in self._loggers if vars(x).get(_SET_UP) is False]
-        self._sent = -1  # The loggers of this process have the logs up to this `global_step`.
+        self._sent = -1  # The stock loggers of this process have the logs up to this `global_step`.
+        self._own_have_all = False
         self.step: Step | None = None
         """The one whose pass is running."""
         callbacks[:] = [x for x in callbacks if x not in (*self._loggers, *self._bars)] + [self]
@@ -50,7 +54,7 @@ class Reporters:
         if own := [each for each in self._loggers if is_own_code(type(each))]:
             # Or its `on_train_begin` would come after the restore, and undo that.
             given = self._trainer.args, self._trainer.state, self._trainer.control
-            self._tell([], "", *given, **self._context())
+            self._call([], *given, **self._context())
             for each in () if self._begun else own:  # A new rank is given rank 0's attributes.
                 each.on_train_begin(*given, **self._context())
 
@@ -73,37 +77,57 @@ class Reporters:
         self._tell(self._bars, "on_log", *arguments, logs=logs, **context)
         rest = logs if self.step is None else _record(logs, self.step.metrics)
         if rest:
-            self._tell(self._loggers, "on_log", *arguments, logs=rest, **context)
+            self._tell(self._stock, "on_log", *arguments, logs=rest, **context)
+        self._call(list(map(hearer, self._own)), *arguments, logs=dict(logs), **context)
 
-    def send_again(self, last: int) -> None:
+    def begin_pass(self, step: Step) -> None:
+        self.step = step
+        self._catch_up_own(step.number)
+
+    def finish(self) -> None:
+        state = self._trainer.state
+        self._catch_up_own(state.global_step)
+        if state.is_world_process_zero:
+            self._send_again(state.global_step)
+
+    def _catch_up_own(self, last: int) -> None:
+        had_all, self._own_have_all = self._own_have_all, self._trainer.state.is_world_process_zero
+        if self._own_have_all and not had_all:
+            hearers = [x for each in _may_lack(self._own, last) for x in hearers_of_old_logs(each)]
+            self._send_history(hearers, 0, last)
+
+    def _send_again(self, last: int) -> None:
         """Sends the logs up to that `global_step` which this process has not sent."""
         first, self._sent = self._sent + 1, max(last, self._sent)
-        if first > last:
-            return
-        # TensorBoard's callback flushes each row. But the ledger has none from before step 0.
-        loggers = [x for x in self._loggers if not (last and isinstance(x, TensorBoardCallback))]
-        for entry in self._history.with_timings(self._trainer.state.log_history) if loggers else ():
+        if first <= last:
+            self._send_history([x.on_log for x in _may_lack(self._stock, last)], first, last)
+
+    def _send_history(self, hearers: list[Hearer], first: int, last: int) -> None:
+        for entry in self._history.with_timings(self._trainer.state.log_history) if hearers else ():
             if first <= entry.get("step", -1) <= last:
-                self._send(loggers, entry["step"], {x: entry[x] for x in entry if x != "step"})
+                self._send(hearers, entry["step"], {x: entry[x] for x in entry if x != "step"})
 
     def _deliver(self, number: int, row: dict[str, float]) -> None:
-        self.send_again(number)
+        self._send_again(number)
         self._sent = number + 1
         if "epoch" not in row:  # Every log has that.
             return
         logs = {name: value for name, value in row.items() if name not in (LOSS, GRAD_NORM)}
         if _LOGGED_LOSS in logs:
             logs |= {LOSS: logs.pop(_LOGGED_LOSS), GRAD_NORM: row[GRAD_NORM]}
-        self._send(self._loggers, number + 1, logs)
+        self._send([each.on_log for each in self._stock], number + 1, logs)
 
-    def _send(self, loggers: list[Any], step: int, logs: dict[str, Any]) -> None:
+    def _send(self, hearers: list[Hearer], step: int, logs: dict[str, Any]) -> None:
         trainer, state = self._trainer, copy.copy(self._trainer.state)
         state.global_step, state.epoch, state.is_world_process_zero = step, logs.get("epoch"), True
         control = copy.copy(trainer.control)
-        self._tell(loggers, "on_log", trainer.args, state, control, logs=logs, **self._context())
+        self._call(hearers, trainer.args, state, control, logs=logs, **self._context())
 
-    def _tell(
-        self, callbacks: list[Any], event: str, args: Any, state: Any, control: Any, **context: Any
+    def _tell(self, callbacks: list[Any], event: str, *arguments: Any, **context: Any) -> None:
+        self._call([getattr(each, event) for each in callbacks], *arguments, **context)
+
+    def _call(
+        self, hearers: list[Hearer], args: Any, state: Any, control: Any, **context: Any
     ) -> None:
         if self._job is None or not state.is_world_process_zero:
             return
@@ -115,13 +139,18 @@ class Reporters:
             for each in self.members():
                 _name_run(each, args, self._job.id)
                 each.on_train_begin(args, state, control, **shared)
-        for each in callbacks:
-            getattr(each, event)(args, state, control, **context)
+        for each in hearers:
+            each(args, state, control, **context)
 
 
 def is_logger(callback: Any) -> bool:
     bases = type(callback).__mro__
     return any(base.__module__.startswith("transformers.integrations") for base in bases)
+
+
+def _may_lack(loggers: list[Any], last: int) -> list[Any]:
+    """TensorBoard's callback flushes each row. But it has heard none from before step 0."""
+    return [each for each in loggers if not (last and isinstance(each, TensorBoardCallback))]
 
 
 def _name_run(callback: Any, args: Any, job: str) -> None:

@@ -161,8 +161,8 @@ class Training:
             if is_first:  # Speeds are those of this process.
                 self._options.first_tokens = trainer.state.num_input_tokens_seen
                 is_first = False
-            self._reporters.step = step
             self._show_timings()
+            self._reporters.begin_pass(step)
             stops = self._pass(step, loss.item())
             self._reporters.step = None
             self._put_back(firsts)
@@ -299,8 +299,7 @@ class Training:
         metrics = speed_metrics("train", self._began, steps * self._batch, steps)
         metrics |= {"total_flos": state.total_flos, "train_loss": loss}
         trainer._memory_tracker.stop_and_update_metrics(metrics)
-        if state.is_world_process_zero:
-            self._reporters.send_again(state.global_step)
+        self._reporters.finish()
         trainer.log(metrics)
         self._exports.finish(has_best=progress.load_best())
         self._fire("on_train_end")
