@@ -74,4 +74,7 @@ Other attributes of a library's object counted only if the program named them, s
 Progress bars, loggers and other sinks are spared, since theirs differ by rank. Any other object with such a value, as `TrainingArguments` may be, ends the sharing, which costs time.
 `test_a_plain_or_private_attribute_of_a_librarys_object_counts` takes the place of the expected failure.
 
-**What is left.** A dict or a further object inside a library's object that cannot be called, if the program does not name it. The manual lists it with the other limits of a name.
+**Dicts and further objects.** The walk now follows every attribute of a library's object, and a layer's public dicts. That test has three more forms, among them the expected failure's `ConfigParser`.
+A table of Hugging Face's `datasets` counts by its fingerprint, since its memory cannot be read. A library's object that holds anything of a rank's own now ends the sharing, which costs time.
+
+**What is left.** A file, a server's answer, or the memory of native code, for which the argument above holds. `test_two_functions_that_differ_only_in_a_file_are_not_mixed` is the expected failure.

@@ -153,6 +153,9 @@ def test_a_setting_of_a_librarys_layer_counts(form):
         "__import__('textwrap').TextWrapper(10 + own)",
         "__import__('fractions').Fraction(own, 3)",
         "__import__('string').Template(str(own))",
+        "__import__('configparser').ConfigParser({'scale': own})",
+        "__import__('collections').UserDict(scale=own)",
+        "contextlib.nullcontext(__import__('fractions').Fraction(own, 3))",
     ],
 )
 def test_a_plain_or_private_attribute_of_a_librarys_object_counts(form):

@@ -45,7 +45,7 @@ _MOST_ITEMS, _MOST_VALUES, _MOST_DEPTH, _MOST_CHARACTERS = 256, 20_000, 12, 4096
 _MOST_FOLLOWED = 250_000  # By a whole walk, besides plain data in long containers.
 _PACKED_DEPTH = 4
 _SCALARS = {type(None), bool, int, float, str, bytes}
-_SETTINGS = {*_SCALARS, tuple, list}
+_SETTINGS = {*_SCALARS, tuple, list, dict}
 _BUFFERS = np.ndarray, bytearray, ArrayType, memoryview, mmap
 _WRAPPERS: dict[type, str] = dict.fromkeys((staticmethod, classmethod), "__func__")
 _WRAPPERS |= {BuiltinMethodType: "__self__", cached_property: "func"}
@@ -268,8 +268,9 @@ def _settings_of(owner: Any) -> set[str]:
     found = {k for k, x in held.items() if is_array(x) or callable(owner)}
     if is_namespace or is_ours(owner) or is_sink(owner, bool):  # A bar's numbers differ by rank.
         return found
-    found |= {k for k, x in held.items() if type(x) in _SETTINGS}
-    return found | {k for k, x in named.items() if type(x) in _SCALARS or is_array(x)}
+    if type(named.get("_fingerprint")) is str:  # Hugging Face's digest of a table and its format.
+        return found | {k for k, x in named.items() if type(x) in _SETTINGS}
+    return set(named)
 
 
 def _packed(items: list[Any]) -> bytes:
