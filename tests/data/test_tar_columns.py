@@ -108,3 +108,15 @@ def test_samples_with_the_same_several_members_are_whole(corpus, indexed, names)
     for name, key in zip(names, ("cat/{}", "dog/{}"), strict=True):
         pack(corpus / f"{name}.tar", "jpg txt", map(key.format, range(40)))
     assert indexed().records == 80
+
+
+@pytest.mark.parametrize(("image", "mask"), [("{}", "{}"), ("img_{}", "mask_{}")])
+def test_large_sets_of_halves_need_a_choice_in_any_order(corpus, indexed, image, mask):
+    for shard in range(150):
+        pack(corpus / f"images/{shard}.tar", "png", map(image.format, (shard, 150 + shard)))
+    for shard in range(150):
+        if shard == 120:
+            assert indexed().records == 540
+        pack(corpus / f"masks/{shard}.tar", "png", map(mask.format, (149 - shard, 299 - shard)))
+    with pytest.raises(UsageError, match="members of the same samples"):
+        indexed()

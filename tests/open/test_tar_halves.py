@@ -1,4 +1,6 @@
-"""Halves of samples in so many archives that only the first of each set are compared."""
+"""Halves of samples whose names are those of a sound corpus that reuses its keys."""
+
+import pytest
 
 from samestep.core.errors import UsageError
 from samestep.data.index import build
@@ -7,11 +9,13 @@ from tests.open.expected import expect, open_bug
 
 
 @open_bug("tar-halves-share-an-extension")
-def test_large_sets_of_halves_need_a_choice_in_any_order(tmp_path):
+@pytest.mark.parametrize(
+    ("names", "extensions"), [(("0", "1"), "png"), (("left/0", "right/0"), "png json")]
+)
+def test_halves_that_are_named_like_shards_need_a_choice(tmp_path, names, extensions):
     (corpus := tmp_path / "corpus").mkdir()
-    for shard in range(130):
-        pack(corpus / f"images/{shard}.tar", "png", [shard])
-        pack(corpus / f"masks/{shard}.tar", "png", [129 - shard])
+    for name in names:
+        pack(corpus / f"{name}.tar", extensions, range(99))
     try:
         build([corpus], tmp_path / "corpus.json", jobs=1)
         refusal = ""

@@ -3,7 +3,7 @@
 import os
 import tarfile
 from collections import Counter
-from collections.abc import Hashable
+from collections.abc import Hashable, Iterable
 from contextlib import suppress
 from functools import lru_cache
 from itertools import islice
@@ -48,21 +48,33 @@ def check(selection: Selection, jobs: int) -> None:
     def words(path: str) -> Hashable:
         return splits.words_of(selection.relative(path)), starts[path].words
 
-    def shared(one: tuple[str, ...], other: tuple[str, ...]) -> set[str]:
+    @lru_cache(4 * splits.NEIGHBOURS)
+    def held(files: tuple[str, ...], sought: frozenset[str]) -> set[str]:
+        found = pool.for_files(lambda x: _Keys(_keys(x)).among(sought), files, set[str], jobs)
+        return set[str]().union(*found)
+
+    @lru_cache(1)
+    def probes(sets: tuple[tuple[str, ...], ...]) -> frozenset[str]:
+        return frozenset(key for files in sets for key in keys(files[:1]).sample())
+
+    def shared(
+        one: tuple[str, ...], other: tuple[str, ...], sets: tuple[tuple[str, ...], ...]
+    ) -> set[str]:
         if extensions(one).isdisjoint(extensions(other)):
             return keys(one).whole & keys(other).whole or keys(one).paired(keys(other))
         if extensions(one) == extensions(other) and len(starts[one[0]].extensions) > 1:
             return set()  # Their samples are whole.
-        # Large corpora often have such sets, so their first archives decide whether all are read.
-        if len(one + other) <= FEW_ARCHIVES or keys(one[:1]).paired(keys(other[:1]), share=0):
+        # Large corpora often have such sets, so a few keys decide whether all are held in memory.
+        if len(one + other) <= FEW_ARCHIVES or keys(one[:1]).among(held(other, probes(sets))):
             return keys(one).paired(keys(other))
         return set()
 
     for choice in selection.choices:
         files = [path for path in choice if starts[path].extensions]
         for key in (lambda path: starts[path].extensions), words:
-            for one, other in splits.neighbours(splits.grouped(files, key)):
-                if found := shared(one, other):
+            sets = tuple(splits.grouped(files, key))
+            for one, other in splits.neighbours(sets):
+                if found := shared(one, other, sets):
                     ours, theirs = ("." + " .".join(sorted(extensions(x))) for x in (one, other))
                     parts = {ours: one, f"other {theirs}" if theirs == ours else theirs: other}
                     cause = f"different members of the same samples, such as {min(found)!r}, apart"
@@ -73,10 +85,17 @@ class _Keys:
     def __init__(self, keys: set[str]) -> None:
         self.whole, self._stems = keys, _stems(keys)
 
-    def paired(self, other: "_Keys", share: float = 0.9) -> set[str]:
-        """Any two numbered series have some keys in common, so none count below that share."""
+    def sample(self) -> list[str]:
+        forms = map(sorted, (self.whole, self._stems))
+        return [key for keys in forms for key in keys[:: 1 + len(keys) // SAMPLED_MEMBERS]]
+
+    def among(self, sought: Iterable[str]) -> set[str]:
+        return {key for key in sought if key in self.whole or key in self._stems}
+
+    def paired(self, other: "_Keys") -> set[str]:
+        """Any two numbered series have some keys in common, so none count below nine in ten."""
         found = max(self.whole & other.whole, self._stems & other._stems, key=len)
-        return found if len(found) >= share * max(len(self.whole), len(other.whole)) else set()
+        return found if len(found) >= 0.9 * max(len(self.whole), len(other.whole)) else set()
 
 
 def _start(path: str) -> _Start:
