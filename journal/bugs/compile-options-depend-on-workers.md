@@ -44,6 +44,6 @@ call with no tensor, between two graphs, takes 0.18 ms in place of 0.001, and si
 without graph breaks pays nothing. `max-autotune` no longer picks among products. Under torch 2.4, a compiled function that is given a jagged
 nested tensor now raises inside torch. It works under 2.13.
 
-**Not covered.** torch 2.4 has no hook for `torch._dynamo.run`, or for a first call with no tensor. Nothing was run on a GPU.
+**Not covered.** Nothing was run on a GPU. torch 2.4 needed [two more hooks](old-torch-compiles-by-history.md).
 
 **Test.** `test_no_option_makes_a_call_depend_on_those_before_it`, in `tests/pytorch/test_compiled.py`, under torch 2.4 and 2.13.

@@ -56,6 +56,11 @@ def may_break(x):
     return x.sum()
 
 
+def breaks_first(x):
+    print(end="")
+    return None if x is None else x.sum()
+
+
 def fails_on_two(graph, inputs):
     assert len(inputs[0]) != 2
     return backend(graph, inputs)
@@ -98,6 +103,10 @@ def ways():
     with ThreadPoolExecutor(1) as pool:
         call = compiled()
         yield "a thread", lambda size: pool.submit(call, size).result()
+    first, later = torch.compile(total, backend=backend), dynamo.run(total)
+    yield "run", lambda size: (first if size == 2 else later)(ones)
+    inner = torch.compile(lambda x: breaks_first(x), backend=backend)
+    yield "no tensor in a call", lambda size: inner(None if size == 2 else ones) or ones
     if "recompile_limit" not in signature(torch.compile).parameters:
         return
     yield "mark_unbacked", compiled(mark=dynamo.decorators.mark_unbacked)
@@ -109,8 +118,6 @@ def ways():
     yield "eager_on_recompile", lambda size: (warm if size == 2 else cold)(2)
     for name in "dynamic_sources", "unbacked_sources":
         yield name, compiled(within=partial(torch.compiler.config.patch, {name: "L['x']"}))
-    first, later = torch.compile(total, backend=backend), dynamo.run(total)
-    yield "run", lambda size: (first if size == 2 else later)(ones)
 
 
 def results(call, sizes):

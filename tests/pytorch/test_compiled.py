@@ -54,6 +54,7 @@ def test_every_shape_gets_a_kernel_of_its_own(shell, first):
 
 
 def test_no_option_makes_a_call_depend_on_those_before_it(shell):
+    shell.environment["TORCHINDUCTOR_COMPILE_THREADS"] = "1"  # torch 2.4's pool would outlive it.
     script = Path(__file__).with_name("compiled_calls.py")
     ways = json.loads(shell.run(script, program=[sys.executable]).out.splitlines()[-1])
     assert len(ways) >= 16

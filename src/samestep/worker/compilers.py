@@ -67,8 +67,16 @@ def _take_over_dynamo(dynamo: Any) -> None:
     if hasattr(dynamo.eval_frame, "_callback_from_stance"):  # torch 2.4 has neither of these.
         _wrap(dynamo.eval_frame, "_callback_from_stance", _take_stance)
         dynamo.eval_frame._is_skip_guard_eval_unsafe_stance = lambda: False
+    else:
+        names = "_maybe_set_eval_frame", "set_eval_frame"  # Of torch 2.5 and 2.4.
+        name = next(each for each in names if hasattr(dynamo.eval_frame, each))
+        _wrap(dynamo.eval_frame, name, _set_callback)
+        for each in _set_callback, getattr(dynamo.eval_frame, name):  # They run while torch traces.
+            _torch("_C")._dynamo.eval_frame.skip_code(each.__code__)
     if hasattr(dynamo.types, "ConvertFrameReturn"):
         _wrap(dynamo.convert_frame.ConvertFrameAssert, "__call__", _look_at_frame)
+    else:  # This torch cannot skip just one call, so it must trace those with no tensor too.
+        dynamo.convert_frame.has_tensor_in_frame = lambda _: True
 
 
 def _take_over_jax(_jax: Any) -> None:
@@ -178,6 +186,11 @@ def _take_stance(from_stance: Call, callback: Any) -> Any:
         return None
     has_history = _torch("_dynamo").eval_frame._stance.stance in _STANCES_WITH_HISTORY
     return callback if has_history else from_stance(callback)
+
+
+def _set_callback(set_callback: Call, callback: Any) -> Any:
+    """What `_take_stance` does, for a torch that has no stances."""
+    return set_callback(None if callback is False else callback)
 
 
 def _choose_kernel(select: Call, /, *arguments: Any, **keywords: Any) -> Any:
