@@ -10,4 +10,4 @@
 
 **Test.** `test_diff_and_fork_tell_jobs_apart_that_differ_only_in_their_pieces`.
 
-**Cost.** None. States that 0.5.0 recorded have no such digest, so their pieces still cannot be compared.
+**Cost.** None. States that 0.5.0 recorded have no such digest, so [`diff` refuses those](diff-blind-to-old-pieces.md).

@@ -152,6 +152,13 @@ def test_a_run_whose_snapshots_lack_a_layers_mode_forks_and_resumes_to_its_model
         ends_as_expected(shell, "frozen", "--dir", folder, "frozen_job.py")
 
 
+@only("1c1192f-sharded")
+def test_diff_does_not_take_sharded_states_with_no_digest_for_equal(shell):
+    one, other = (samestep.load_sharded(shell.folder / x)["w"]["mean"] for x in ("0.5", "0.25"))
+    assert (one != other).all()
+    assert "sharded states cannot be compared" in shell.run("diff", "0.5", "0.25", code=2).err
+
+
 def fork_goes_on(shell, name, *script, code=0):
     """Forks a run at its end, which is step 12, and runs the fork to step 14."""
     pytest.importorskip("torch")

@@ -3,6 +3,7 @@
 import msgspec
 
 from samestep.core.entries import Settings, Start
+from samestep.core.errors import UsageError
 from samestep.postmortem.ledger_reader import LedgerReader
 from samestep.protocol.leader.commits import differing_keys
 
@@ -22,21 +23,35 @@ class Comparison(msgspec.Struct):
 
 def compare(a: LedgerReader, b: LedgerReader) -> Comparison:
     cursors = a.history.cursor, b.history.cursor
-    agreed_at = None
+    agreed_at = blind_at = None
     for step in range(min(cursors) + 1):  # A checkpoint has the state that follows the last step.
         same_state, keys, same_results = _same_state(a, b, step), [], True
         if step < min(cursors):
             ours, theirs = a.commit(step), b.commit(step)
             same_results = ours.digest == theirs.digest
             keys = [] if same_results else differing_keys(ours, a.keys(step), theirs, b.keys(step))
-        agreed_at = step if same_state else agreed_at
+        if same_state is not False and (_lacks_pieces(a, step) or _lacks_pieces(b, step)):
+            blind_at = step
+        elif same_state:
+            agreed_at, blind_at = step, None
         if same_state is False or not same_results:
             facts = [_facts(each, step, results=step < min(cursors)) for each in (a, b)]
             names = facts[0] | facts[1]
             pairs = {x: (facts[0].get(x, "none"), facts[1].get(x, "none")) for x in names}
             differences = {name: pair for name, pair in pairs.items() if pair[0] != pair[1]}
             return Comparison(cursors, step, same_state is False, agreed_at, keys, differences)
+    if blind_at is not None:
+        raise UsageError(
+            f"the jobs' results agree on their first {min(cursors):,} steps, but their sharded "
+            f"states cannot be compared: a ledger has no digest of them at step {blind_at:,}, as "
+            "none of 0.5.0 has. Compare what `samestep.load_sharded` returns"
+        )
     return Comparison(cursors, states_agree_at=agreed_at)
+
+
+def _lacks_pieces(ledger: LedgerReader, step: int) -> bool:
+    state = ledger.state(step) if step and ledger.history.sharding else None  # Step 0 has none.
+    return state is not None and not state.pieces
 
 
 def _same_state(a: LedgerReader, b: LedgerReader, step: int) -> bool | None:
