@@ -6,9 +6,9 @@
 
 **Cause.** Such values are among a slot's sums, so the step's results depended on which slots rank 0 computed.
 
-**Fix.** Every worker passes for rank 0 in the loss, if the program's code that it can reach asks for the rank only to guard calls of `self.log`. The logs are then one worker's at any size.
+**Fix.** Every worker passes for rank 0 in the loss, if the program's code that it can reach asks for the rank only to guard calls of `self.log`, or of a method that does nothing else. The logs are then one worker's at any size.
 
-**Test.** The way `rank_0_logs` of `test_a_job_that_resumes_on_fewer_workers_ends_as_the_stock_trainer_does`, and `test_a_loss_keeps_its_rank_unless_that_only_guards_logs`.
+**Test.** The ways `rank_0_logs` and `logs_by_method` of `test_a_job_that_resumes_on_fewer_workers_ends_as_the_stock_trainer_does`, and `test_a_loss_keeps_its_rank_unless_that_only_guards_logs`.
 
 **Cost.** Such a job of 0.5.0 on several workers has other logged values in its last step, so its resume should exit 4. That was not run.
 

@@ -37,8 +37,8 @@ def test_a_harmless_change_of_settings_allows_any_earlier_step(shell, settings):
     run(shell, "--until", 3, workers=1, code=75)
     for folder in "fork", "run":
         assert samestep.load_state(shell.folder / folder, 3)["large"][0] == 7
-    kept = {each.read_text() for each in shell.folder.glob("home/*/inputs/*")}
-    assert '{"2": 7}' in kept and "a credential" not in kept
+    kept = [each.read_text() for each in shell.folder.glob("home/*/inputs/*")]
+    assert sorted(kept, key=len) == ['{"2": 7}', settings.read_text()]  # Each that a run read.
 
 
 def test_a_change_whose_trace_is_gone_by_the_next_recorded_state_saves_nothing(shell, settings):

@@ -54,6 +54,7 @@ def test_a_program_ends_as_in_plain_pytorch(shell, name):
 
     assert results(run("backward")) == {wanted}
     run("train", "--until", 5, code=75)
+    assert resumed_plainly(shell, "train", name) == {wanted}
     assert resumed_with_a_kill(shell, "train", name) == {wanted}
 
 
@@ -72,6 +73,7 @@ def test_a_program_ends_as_in_plain_pytorch(shell, name):
 def test_a_resumed_sharded_program_ends_as_in_plain_pytorch(shell, name):
     [wanted] = results(shell.run(JOB, "plain", name, program=[sys.executable]))
     shell.run("run", "--dir", "shard", "--workers", 2, "--until", 5, JOB, "shard", name, code=75)
+    assert resumed_plainly(shell, "shard", name) == {wanted}
     assert resumed_with_a_kill(shell, "shard", name) == {wanted}
 
 
@@ -81,6 +83,13 @@ def test_load_sharded_gives_a_transposed_weights_moments_in_its_own_axes(shell, 
     wanted = samestep.load_state(tmp_path / "backward")["optimizer"]["state"][2]["exp_avg"]
     found = samestep.load_sharded(tmp_path / "shard")["2.weight"]["exp_avg"]
     assert (found == wanted.numpy()).all()
+
+
+def resumed_plainly(shell, loop, name):
+    """The results of another such job, on as many workers and with no fault."""
+    run = "run", "--dir", "plainly", "--workers", 2
+    shell.run(*run, "--until", 5, JOB, loop, name, code=75)
+    return results(shell.run(*run, JOB, loop, name))
 
 
 def resumed_with_a_kill(shell, loop, name):

@@ -178,9 +178,15 @@ class Trainer(*[TrainerMixin] * ("stock" not in WAYS), transformers.Trainer):
             loss = loss + outputs["logits"].exp().mean() / self.current_gradient_accumulation_steps
         if "rank_0_logs" in WAYS and model.training and self.is_world_process_zero():
             self.log({"mean_id": inputs["ids"].float().mean().item()})
+        if "logs_by_method" in WAYS and model.training and self.is_world_process_zero():
+            self.log_ids(inputs["ids"].float().mean().item())
         if "recall" in WAYS and not self.is_in_train:
             self.log({"recall": 0.25})
         return (loss, outputs) if return_outputs else loss
+
+    def log_ids(self, mean):
+        """It comes with the next loss."""
+        self.log({"mean_id": mean})
 
     def _prepare_inputs(self, inputs):
         if "unlabelled" in WAYS and self.state.global_step == 3:

@@ -59,6 +59,7 @@ def start_stock(shell, ways):
         "loaders tokenizer new_count",
         "history",
         "annotates vocabulary rank_0_logs",
+        "logs_by_method",
     ],
 )
 def test_a_job_that_resumes_on_fewer_workers_ends_as_the_stock_trainer_does(shell, ways):
@@ -152,12 +153,15 @@ def test_a_small_evaluation_has_the_form_that_the_jobs_of_earlier_releases_hold(
         ("if self.is_world_process_zero(): self.log({'a': wandb.Image(x)})", False),
         ("if self.state.is_world_process_zero: self.log({'a': self.args.process_index})", False),
         ("self.log({'a': x})", False),
+        ("if self.args.should_log: self.note(x)\ndef note(self, x): self.log({'a': x})", True),
+        ("if self.args.should_log: self.note(x)\ndef note(self, x): wandb.log({'a': x})", False),
+        ("if self.args.should_log: self.note(x)\ndef note(self, x): self.note(x)", False),
+        ("if self.args.should_log: self.note(x)", False),
     ],
 )
 def test_a_loss_keeps_its_rank_unless_that_only_guards_logs(tmp_path, line, passes_for_rank_0):
     from samestep.transformers.log_guards import only_logs_by_rank
 
     (path := tmp_path / "loss.py").write_text(f"def compute_loss(self, x):\n    {line}\n")
-    loss = runpy.run_path(str(path))["compute_loss"]
-    trainer = SimpleNamespace(compute_loss=loss, compute_loss_func=None)
+    trainer = type("Trainer", (), runpy.run_path(str(path)) | {"compute_loss_func": None})()
     assert only_logs_by_rank(trainer) == passes_for_rank_0

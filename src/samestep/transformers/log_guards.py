@@ -8,6 +8,8 @@ leaves each worker its own.
 import ast
 import inspect
 import textwrap
+from contextlib import suppress
+from functools import partial
 from types import FunctionType
 from typing import Any
 
@@ -35,27 +37,44 @@ def only_logs_by_rank(trainer: Any) -> bool:
         if any(_OF_THE_RANK.intersection(code.co_names) for code in codes_in(each.__code__))
     ]
     try:
-        trees = [ast.parse(textwrap.dedent(inspect.getsource(each.__code__))) for each in asking]
+        trees = list(map(_tree_of, asking))
     except (OSError, SyntaxError):
         return False
-    return bool(trees) and not any(map(_has_other_use, trees))
+    return bool(trees) and not any(_has_other_use(type(trainer), each) for each in trees)
 
 
-def _has_other_use(node: ast.AST) -> bool:
+def _tree_of(function: FunctionType) -> ast.Module:
+    return ast.parse(textwrap.dedent(inspect.getsource(function.__code__)))
+
+
+def _has_other_use(kind: type, node: ast.AST) -> bool:
+    has_other_use = partial(_has_other_use, kind)
     match node:
-        case ast.If(test, body, []) if all(map(_is_log, body)):
-            return any(map(_has_other_use, body)) or not _is_pure(test, _OF_THE_RANK)
+        case ast.If(test, body, []) if all(_is_log(kind, each) for each in body):
+            return any(map(has_other_use, body)) or not _is_pure(test, _OF_THE_RANK)
         case ast.Attribute(_, name) | ast.Name(name) if name in _OF_THE_RANK:
             return True
-    return any(map(_has_other_use, ast.iter_child_nodes(node)))
+    return any(map(has_other_use, ast.iter_child_nodes(node)))
 
 
-def _is_log(statement: ast.stmt) -> bool:
+def _is_log(kind: type, statement: ast.stmt) -> bool:
     match statement:
-        case ast.Expr(ast.Call(ast.Attribute(ast.Name("self"), "log"), arguments, keywords)):
-            return all(_is_pure(each, set()) for each in (*arguments, *keywords))
+        case ast.Expr(ast.Call(ast.Attribute(ast.Name("self"), name), arguments, keywords)):
+            is_pure = all(_is_pure(each, set()) for each in (*arguments, *keywords))
+            return is_pure and (name == "log" or _only_logs(inspect.getattr_static(kind, name, 0)))
+        case ast.Expr(ast.Constant()):
+            return True
         case ast.If(test, body, others):
-            return _is_pure(test, set()) and all(map(_is_log, body + others))
+            return _is_pure(test, set()) and all(_is_log(kind, each) for each in body + others)
+    return False
+
+
+def _only_logs(method: object) -> bool:
+    """Whether it does nothing but call `self.log`, and that through no further method."""
+    with suppress(OSError, SyntaxError):
+        match _tree_of(method).body if type(method) is FunctionType else None:
+            case [ast.FunctionDef(body=body)]:
+                return all(_is_log(object, each) for each in body)
     return False
 
 
