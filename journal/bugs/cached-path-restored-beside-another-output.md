@@ -7,10 +7,11 @@ Narrowed. **Found by** listing what the fix of [`cached-path-sends-fork-to-paren
 **Cause.** `made_texts.py` checks only forks, and only texts that the source may set once.
 
 **Fix.** A checkpoint records which settings are parts of each text. If the new process has another value in such a place, the text is restored and may be read, but a write to it or below it exits 2 and names it. A fork may not delete it either.
-In the same job, that holds only for an argument, a variable of the environment or a text in the source.
+In the same job, that holds only for an argument, a variable of the environment, a text in the source, or a text in files of settings that have changed since the path was made.
 
 **Cost.** The refusal comes at the write, which may be after the loop. It also meets a job whose script for a cluster gives each launch another output.
 
-**What is left.** In the same job, an output from a file of settings is not told from one that is named by the time or by chance. To refuse those would end a job at its first fault. A write by a subprocess or by native code other than PyTorch's and safetensors' is not heard.
+**What is left.** A write by a subprocess or by native code other than PyTorch's and safetensors' is not heard. No fix for that has been built: a command does not show whether it reads a path or writes it, and a fork may read its parent's best model.
+In the same job, an output that is computed from a number in a file, or comes from a file that is no input, is not told from one that is named by the time or by chance. To refuse those would end a job at its first fault.
 
 **Test.** `tests/state/test_made_texts.py`, and an expected failure in `tests/open/test_misjudged_data.py`.

@@ -10,4 +10,4 @@
 
 **Test.** `test_it_does_not_clean_up_what_the_other_ranks_still_use`, in `tests/interface/test_self_test_with_data.py`.
 
-**Cost.** None.
+**Cost.** [An ending that only the clean-up writes is missing](self-test-skips-clean-up.md).

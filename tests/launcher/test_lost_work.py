@@ -52,11 +52,15 @@ def test_a_drain_fails_if_only_the_leaver_has_a_checkpoint(shell, way, within_s,
         (3, "kill", "os.environ['RANK']"),
         (2, "drain", "os.environ['RANK']"),
         (2, "drain", "ranks.rank()"),
+        (2, "drain", "ranks.copied()"),
     ],
 )
 def test_a_rank_that_was_read_before_the_loop_follows_a_shrink(shell, machines, way, read):
     (folder := shell.folder / "site-packages").mkdir()
-    (folder / "ranks.py").write_text("import os\ndef rank(): return os.getenv('RANK')")
+    (folder / "ranks.py").write_text(
+        "import os\ndef rank(): return os.getenv('RANK')\n"
+        "def copied(): return dict(os.environ)['RANK']"
+    )
     before = f"""
     sys.path.append({str(folder)!r})
     import ranks

@@ -13,8 +13,8 @@ __all__ = ["program"]
 
 @open_bug("cached-path-restored-beside-another-output")
 @pytest.mark.slow
-def test_a_job_whose_file_of_settings_names_another_output_does_not_write_to_the_old(shell):
-    before, after = "out, path = open('out').read(), None", "open(path, 'a').write('.')"
+def test_a_subprocess_of_a_job_with_another_output_does_not_write_to_the_old(shell):
+    before, after = "out, path = open('out').read(), None", "os.system(f'touch {path}')"
     write(shell, before=before, loop="path = path or out + '.txt'", after=after)
     (shell.folder / "out").write_text("former")
     run(shell, "--until", 6, workers=1, code=75)
@@ -41,3 +41,15 @@ def test_a_score_may_come_from_a_library_that_makes_objects(program, tmp_path, m
     del sys.modules["scoring"]
     assert all(each.startswith("the effect of `scoring.score") for each in unsaved)
     expect(not unsaved)
+
+
+@open_bug("iterparse-begins-again")
+def test_a_stream_of_xml_goes_on_or_is_named(program):
+    before = """
+        from xml.etree.ElementTree import iterparse
+        rows = iterparse(io.StringIO(f"<a>{''.join(f'<b>{k}</b>' for k in range(20))}</a>"))
+    """
+    unbroken = program.write(before, "see(next(rows)[1].text)").run()
+    resumed = program.run(unbroken, 3)
+    assert unbroken.seen[8] == ["('8',)"]
+    expect(resumed.carried.lost or resumed.seen[8] == unbroken.seen[8])

@@ -51,10 +51,12 @@ def test_a_long_job_with_unsaved_data_and_a_kept_rank_survives_a_drain(shell):
 
 
 @open_bug("rank-read-by-library-goes-stale-rest")
-def test_a_rank_from_a_librarys_copy_of_the_environment_follows_a_shrink(shell):
-    (folder := shell.folder / "site-packages").mkdir()
-    (folder / "ranks.py").write_text("import os\nIS_MAIN = dict(os.environ)['RANK'] == '0'")
-    before = f"sys.path.append({str(folder)!r})\nfrom ranks import IS_MAIN"
+def test_a_rank_that_native_code_has_read_follows_a_shrink(shell):
+    before = """
+        import ctypes
+        (getenv := ctypes.CDLL("libc.so.6").getenv).restype = ctypes.c_char_p
+        IS_MAIN = getenv(b"RANK") == b"0"
+    """
     write(shell, before=before, loop=PASS, after="IS_MAIN and once('exported')", steps=400)
     assert "RESULT 400" in without_its_first_machine(shell).ends_with(0).out
     expect((shell.folder / "exported").exists())

@@ -91,6 +91,20 @@ def test_a_bar_is_restored_beside_another_use_of_the_first_step(program, joined)
 
 
 @pytest.mark.parametrize(
+    "use",
+    [
+        "print(bar.n - job.first_step)",
+        "done = bar.n - start; print(done / 2)",
+        "if bar.n == start + 1: print('begun')",
+    ],
+)
+def test_a_count_that_is_measured_against_the_first_step_is_of_all_steps(program, use):
+    pytest.importorskip("tqdm")
+    joined = "start = job.first_step; bar = tqdm(total=9)"
+    program.write(BAR, f"bar.update(); see(bar.n)\n{use}", joined=joined).assert_resumes()
+
+
+@pytest.mark.parametrize(
     "read",
     [
         "see(np.take(rest, bar.n))",

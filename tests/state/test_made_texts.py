@@ -81,6 +81,29 @@ def test_a_real_fork_leaves_its_parents_export(shell):
     assert not (shell.folder / "old.txt").exists()
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("out", "edited", "code"),
+    [
+        ("words[0]", "new", 2),
+        ("words[0]", "old edited", 0),
+        ("f'run-{os.getpid()}'", "new", 0),
+        ("words[os.path.isdir('resumed')]", "old other", 0),
+    ],
+)
+def test_only_an_edit_of_the_output_in_a_file_of_settings_is_refused(shell, out, edited, code):
+    before = f"words = open('settings').read().split(); out, path = {out}, None"
+    write(shell, before=before, loop="path = path or out + '.txt'", after=APPEND)
+    (shell.folder / "settings").write_text("old other")
+    run(shell, "--until", 6, workers=1, code=75)
+    (shell.folder / "settings").write_text(edited)
+    (shell.folder / "resumed").mkdir()
+    assert ("`path` holds 'old.txt'" in run(shell, workers=1, code=code).err) == bool(code)
+    if code:
+        run(shell, "--recover", "origin", workers=1)
+        assert [each.name for each in shell.folder.glob("*.txt")] == ["new.txt"]
+
+
 def _stop_with_a_path(shell, loop, after, *arguments):
     write(shell, before="import os, sys; out, path = sys.argv[2], None", loop=loop, after=after)
     assert _run_with(shell, "run", *arguments, until=("--until", 6)).process.returncode == 75
@@ -142,6 +165,43 @@ def test_a_new_rank_makes_its_own_path(program):
     alone = program.write("path = best = ''", inside).run()
     new = program.run(alone, 3, rank=1, size=2)
     assert new.seen[8] == [repr(("log-1.txt", "best-0"))] and not new.carried.lost
+
+
+@pytest.mark.parametrize(
+    "guard",
+    [
+        "if not hasattr(log, 'path')",
+        "if getattr(log, 'path', None) is None",
+        "if 'path' not in vars(log)",
+        "if not vars(log).get('path')",
+        "try: log.path\nexcept AttributeError",
+    ],
+)
+def test_so_does_one_that_asks_for_the_path_in_another_way(program, guard):
+    inside = f"{guard}: log.path = f'log-{{job.rank}}.txt'\nsee(log.path)"
+    alone = program.write("log = types.SimpleNamespace()", inside).run()
+    new = program.run(alone, 3, rank=1, size=2)
+    assert new.seen[8] == [repr(("log-1.txt",))] and not new.carried.lost
+
+
+@pytest.mark.parametrize("guard", ["not made", "n == 0"])
+def test_a_new_rank_that_would_not_make_its_path_lacks_it(program, guard):
+    inside = f"if {guard}: path = f'log-{{job.rank}}.txt'; made = True\nsee(path)"
+    alone = program.write("path = made = ''", inside).run()
+    assert list(program.run(alone, 3, rank=1, size=2).carried.lost) == ["path"]
+    assert not program.run(alone, 3, rank=0, size=2).carried.lost
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("guard", ["not hasattr(log, 'path')", "n == 0"])
+def test_a_job_that_has_grown_writes_a_file_for_each_rank(shell, guard):
+    loop, after = f"if {guard}: log.path = f'log-{{job.rank}}'", "assert once(log.path)"
+    write(shell, before="class log: pass", loop=loop, after=after)
+    run(shell, "--until", 6, workers=1, code=75)
+    if guard == "n == 0":
+        assert "`log.path`" in run(shell, workers=2, code=2).err
+    run(shell, *["--recover", "origin"] * (guard == "n == 0"), workers=2)
+    assert {each.name for each in shell.folder.glob("log-*")} == {"log-0", "log-1"}
 
 
 def test_a_new_rank_gets_a_text_that_it_would_not_make_again(program):

@@ -47,3 +47,30 @@ def test_a_library_keeps_the_rank_only_if_it_asks_by_name(tmp_path):
     (script := tmp_path / "a.py").write_text(READS)
     variables = os.environ | {"RANK": "2", "PYTHONPATH": str(folder)}
     subprocess.run([sys.executable, script], env=variables, check=True)
+
+
+COPY = "import os\nENV = os.environ.copy()\n"
+
+
+@pytest.mark.parametrize(
+    ("library", "use", "is_kept"),
+    [
+        (COPY + "kept = ENV['RANK']", "", True),
+        (COPY, "kept = ranks.ENV.get('RANK')", True),
+        (COPY + "kept = ENV.get('LOCAL_RANK')", "", False),
+        (COPY, "print(os.environ['RANK'])", False),
+        ("import lister\nWORDS = ['RANK']", "", False),
+    ],
+)
+def test_a_copy_of_all_variables_counts_if_its_takers_name_the_rank(
+    tmp_path, library, use, is_kept
+):
+    (folder := tmp_path / "site-packages").mkdir()
+    (folder / "lister.py").write_text(COPY)
+    (folder / "ranks.py").write_text(library)
+    head = READS.partition("assert")[0]
+    (script := tmp_path / "a.py").write_text(
+        f"import os{head}{use}\nassert first_rank.as_read() == {2 if is_kept else None}"
+    )
+    variables = os.environ | {"RANK": "2", "PYTHONPATH": str(folder)}
+    subprocess.run([sys.executable, script], env=variables, check=True)

@@ -105,6 +105,7 @@ class SelfCheck:
             size=self._size,
             handlers=handlers_that_ran,
             job=str(seen.job),
+            inputs=own_files().input_texts,
         )
         self._lost, self._rank = self._carried.lost, rank
         is_older = self.callback is not None and not any(x and x[0] == VERSION for x in saved)

@@ -47,7 +47,7 @@ from samestep.state.outside.judge import Judge
 from samestep.state.outside.kinds import is_a
 from samestep.state.outside.links import Links, as_text
 from samestep.state.outside.loop_places import places_of_loop
-from samestep.state.outside.made_texts import MadeTexts, made_for_one_rank
+from samestep.state.outside.made_texts import MadeTexts, made_for_one_rank, made_once_for_one_rank
 from samestep.state.outside.parts import running
 from samestep.state.outside.parts.base import Elements
 from samestep.state.outside.parts.held import NATIVE, Bar, find_held, is_held, without_settings
@@ -81,6 +81,7 @@ class Carried:
     `firsts` are the state's values at `join`, and `links` are those of the worker that it copied.
     `program` is a digest of the source, and `reads` says what the step function can reach.
     `handlers` gives those of the signals that have come. `job` is the job's id.
+    `inputs` are the texts of the files of settings.
     """
 
     def __init__(
@@ -98,6 +99,7 @@ class Carried:
         size: int = 1,
         handlers: Callable[[], Iterable[Any]] = tuple,
         job: str = "",
+        inputs: Iterable[bytes] = (),
     ) -> None:
         self.names: tuple[str, ...] = ()  # What a checkpoint would hold,
         self.unsaved: tuple[str, ...] = ()  # and what it would lack.
@@ -131,7 +133,7 @@ class Carried:
         ]
         reached = self._census.take([(roots[x].value, known[x]) for x in roots], sampler, covered)
         self._links = Links(self._census, reached, [*firsts, *sampler.saved.by_name.values()])
-        self._texts = MadeTexts(self._census, job)
+        self._texts = MadeTexts(self._census, job, inputs)
         me = weakref.proxy(self)
         self._judge = Judge(
             self._census, self._waits, self._first_step, self._effects, handlers, lambda: me.tallies
@@ -394,13 +396,15 @@ class Carried:
         if not self._judge.waits_as(given):
             restore.failed.add(WAIT)
         restore.failed |= self._taken_over(data, share.afresh, rank)
+        if share.common and len(data) == 1:
+            restore.failed |= made_once_for_one_rank(share.common)
         other = self._preamble.compare([*share.own, *share.common]) if self._preamble else ()
         stale = {MADE + name for name in other}
         lost = dict.fromkeys(sorted({*restore.failed, *share.unsaved, *stale}), ALL_STEPS)
         if share.since:
             lost |= dict.fromkeys(sorted(restore.restored) or ["the program's data"], share.since)
         self.lost = dict(list(lost.items())[:MOST_NAMED])
-        if taken := sorted(_names(share.common) & restore.restored):
+        if taken := sorted(_names(share.common) & restore.restored - restore.failed):
             _say(f"the checkpoint lacks this rank's own {listed(taken)}, so it takes the others'")
         if share.afresh:
             _say(f"this rank lacks all or a part of {listed(share.afresh)}, in which ranks differ")

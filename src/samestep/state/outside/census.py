@@ -20,7 +20,7 @@ import numpy as np
 from samestep.state.outside import clocks
 from samestep.state.outside.interpreter import CannotSave
 from samestep.state.outside.kinds import attributes_of, is_a
-from samestep.state.outside.parts import containers, iterators, kind_of, objects
+from samestep.state.outside.parts import containers, iterators, kind_of, native, objects
 from samestep.state.outside.parts.base import (
     FIXED,
     MOST_ITEMS,
@@ -168,7 +168,7 @@ class Census:
 
     def walk(self, first: Reached, saved: Saved, covered: set[int]) -> tuple[Reached, list[Part]]:
         """Registers the new objects that these lead to. Returns them all, and their parts."""
-        todo, count = list(first), 0
+        todo, count, elements = list(first), 0, 0
         pending: list[Part] = []
         for value, known in todo:
             is_full = count > _MOST_VALUES and type(known.kind) is containers.Container
@@ -177,6 +177,9 @@ class Census:
             parts = parts_of(value, known.kind, saved)
             for key, item in (parts.values | parts.passages).items():
                 leaves, is_passage = None if is_full else leaves_of(item), key in parts.passages
+                if type(known.kind) is native.Element and type(item) is Items:
+                    elements += item.size  # The rest of a large document is compared in bulk.
+                    leaves = None if item.size and elements > MOST_ITEMS else leaves
                 pending += [] if is_passage else [(known, key, item, leaves)]
                 count += len(leaves or ())
                 for steps, leaf in leaves or ():

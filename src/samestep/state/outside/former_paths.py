@@ -11,6 +11,8 @@ from functools import cached_property
 from pathlib import PurePath
 from typing import Any, NamedTuple
 
+from xxhash import xxh3_64_intdigest
+
 from samestep.core.entries import digest_of
 from samestep.state.outside.merging import Made
 from samestep.state.outside.relative import own_sources
@@ -28,7 +30,10 @@ class FormerPath(NamedTuple):
 class FormerPaths:
     """Each setting is a place and a text. A place that is a `str` is of `argv` or `environ`."""
 
-    def __init__(self, settings: Iterable[tuple[Any, str]], job: str) -> None:
+    def __init__(
+        self, settings: Iterable[tuple[Any, str]], job: str, inputs: Iterable[bytes] = ()
+    ) -> None:
+        self._inputs = sorted(inputs)
         self.found: dict[str, FormerPath] = {}
         self._job, self._restored = job, dict[int, Made]()
         self._settings = {
@@ -41,7 +46,8 @@ class FormerPaths:
         for text in texts:
             digest = digest_of(ascii(text))
             parts = [key for key, (_, each) in self._settings.items() if _is_part(each, text)]
-            found.append(self._restored.get(digest) or Made(digest, self._job, parts[:_MOST_PARTS]))
+            made = Made(digest, self._job, parts[:_MOST_PARTS], self._digest_of_inputs)
+            found.append(self._restored.get(digest) or made)
         return [each for each in found if each.parts]
 
     def restore(self, name: str, texts: list[str], records: list[Made]) -> None:
@@ -53,7 +59,8 @@ class FormerPaths:
                 for place, now in (x for key, x in self._settings.items() if key[0] in places):
                     if _is_the_same_folder(now, text, made):
                         continue
-                    if (is_parents or self._is_chosen(place, now)) and not self._is_literal(text):
+                    is_chosen = self._is_chosen(place, now) or self._is_from_an_edit(now, made)
+                    if (is_parents or is_chosen) and not self._is_literal(text):
                         self.found.setdefault(text, FormerPath(name, now, is_parents))
 
     def _is_chosen(self, place: Any, text: str) -> bool:
@@ -61,6 +68,16 @@ class FormerPaths:
         if text.isdigit():
             return str(place).startswith("-") and bool(NAMES_A_RUN.search(place))
         return type(place) is str or self._is_literal(text)
+
+    def _is_from_an_edit(self, setting: str, made: Made) -> bool:
+        """Whether the files of settings have changed since then, and one of them has it."""
+        if setting.isdigit() or made.inputs == self._digest_of_inputs:
+            return False
+        return any(_is_word_of(setting, os.fsdecode(each)) for each in self._inputs)
+
+    @cached_property
+    def _digest_of_inputs(self) -> int:
+        return xxh3_64_intdigest(b"\0".join(self._inputs))
 
     def _is_literal(self, text: str) -> bool:
         return f"'{text}'" in self._source or f'"{text}"' in self._source
@@ -80,7 +97,11 @@ def _is_the_same_folder(setting: str, text: str, made: Made) -> bool:
 
 
 def _is_part(setting: str, text: str) -> bool:
-    if setting not in text or (" " in text and "/" not in text):
+    return (" " not in text or "/" in text) and _is_word_of(setting, text)
+
+
+def _is_word_of(setting: str, text: str) -> bool:
+    if setting not in text:
         return False
     beside = r"\d" if setting.isdigit() else r"[^\W_]"
     return bool(re.search(rf"(?<!{beside}){re.escape(setting)}(?!{beside})", text))

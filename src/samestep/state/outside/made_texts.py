@@ -8,7 +8,7 @@ import ast
 import os
 import re
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from functools import cached_property
 from itertools import islice, pairwise
 from pathlib import PurePath
@@ -32,10 +32,10 @@ _DELETING = "remove", "rmtree", "unlink"
 class MadeTexts:
     """Make it when the loop begins. `job` is the job's id, which a fork does not inherit."""
 
-    def __init__(self, census: Census, job: str) -> None:
+    def __init__(self, census: Census, job: str, inputs: Iterable[bytes]) -> None:
         self._job = job
         settings = list(islice(_settings(census), _MOST_SETTINGS))
-        self.former = FormerPaths(settings, job)
+        self.former = FormerPaths(settings, job, inputs)
         self._settings = {  # By a digest of each with its place.
             digest_of(ascii(each)): os.path.normpath(each[1])
             for each in settings
@@ -114,14 +114,46 @@ def made_for_one_rank(changes: list[Change]) -> set[str]:
     """The texts with a 0 in them that the source makes from a rank if it lacks them, by name."""
     words = set[str]()
     for node in (x for text in own_sources().values() for x in ast.walk(scopes_in(text)[0])):
-        if isinstance(node, ast.If | ast.Assign):
-            tested = set(
-                map(word_of, ast.walk(node.test if isinstance(node, ast.If) else node.value))
-            )
-            for each in (x for x in ast.walk(node) if type(x) is ast.Assign):
-                if any(map(_RANK.search, _formatted(each.value))):
-                    words |= _stored(each) & tested
+        tests: Sequence[ast.AST]
+        guarded: Sequence[ast.AST]
+        match node:
+            case ast.If(test) | ast.Assign(_, test):
+                tests, guarded = [test], [node]
+            case ast.Try(tests, guarded):
+                pass
+            case _:
+                continue
+        for each in (x for top in guarded for x in ast.walk(top)):
+            if made := _made_from_a_rank(each):
+                words |= made & {_asked_for(x) for top in tests for x in ast.walk(top)}
     return {x.name for x in changes if x.word in words and "0" in _text_of(x.node)}
+
+
+def made_once_for_one_rank(changes: list[Change]) -> set[str]:
+    """The paths with a 0 in them that every rank may make only once, from its rank, by name."""
+    words = set[str]()
+    for node in (x for text in own_sources().values() for x in ast.walk(scopes_in(text)[0])):
+        if type(node) is ast.If and _may_hold_once(node.test):
+            is_for_some = any(_RANK.search(word_of(x)) for x in ast.walk(node.test))
+            words.update(*map(_made_from_a_rank, [] if is_for_some else node.body))
+    texts = ((x.name, _text_of(x.node)) for x in changes if x.word in words)
+    return {name for name, text in texts if "0" in text and " " not in text}
+
+
+def _made_from_a_rank(node: ast.AST) -> set[str]:
+    is_so = type(node) is ast.Assign and any(map(_RANK.search, _formatted(node.value)))
+    return _stored(node) if is_so else set()
+
+
+def _asked_for(node: ast.AST) -> str:
+    match node:
+        case (
+            ast.Call(ast.Name("hasattr" | "getattr"), [_, ast.Constant(str(word)), *_])
+            | ast.Call(ast.Attribute(_, "get"), [ast.Constant(str(word)), *_])
+            | ast.Compare(ast.Constant(str(word)), [ast.In() | ast.NotIn()])
+        ):
+            return word
+    return "" if type(getattr(node, "ctx", None)) is ast.Store else word_of(node)
 
 
 def _formatted(value: ast.AST) -> Iterator[str]:

@@ -39,6 +39,7 @@ class Made(msgspec.Struct, array_like=True):
     text: int  # A digest.
     job: str
     parts: list[tuple[int, int]]  # Digests of each setting's place, and of its value.
+    inputs: int = 0  # A digest of the files of settings.
 
 
 class Base(msgspec.Struct, array_like=True):

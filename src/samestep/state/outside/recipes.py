@@ -19,6 +19,7 @@ from samestep.state.outside.kinds import is_a, is_of
 from samestep.state.outside.parts import tables
 
 STEP = "step"
+_XML = "xml.etree.ElementTree"
 
 
 def recipe_of(value: Any) -> tuple[str, tuple[Any, ...]] | None:
@@ -41,6 +42,8 @@ def recipe_of(value: Any) -> tuple[str, tuple[Any, ...]] | None:
         return STEP, (value.number, value.epoch, value.slots, value.metrics)
     if is_of(value, "flax", "TraceState"):
         return "trace", ()
+    if (kind.__module__, kind.__name__) == (_XML, "Element"):
+        return "element", (value.tag, value.attrib, value.text, value.tail, *value)
     if kind is re.Pattern:
         return "pattern", (value.pattern, value.flags)
     if kind is weakref.ref and value() is not None and value.__callback__ is None:
@@ -79,6 +82,12 @@ def _image(mode: str, size: Any, pixels: bytes, palette: Any, notes: Any) -> Any
     return image
 
 
+def _element(tag: Any, attributes: Any, text: Any, tail: Any, *children: Any) -> Any:
+    element = import_module(_XML).Element(tag)
+    element.attrib, element.text, element.tail, element[:] = attributes, text, tail, children
+    return element
+
+
 def _error(name: str, *arguments: Any) -> Any:
     if not issubclass(kind := vars(builtins)[name], Exception):
         raise CannotSave
@@ -110,6 +119,7 @@ MAKERS: dict[str, Callable[..., Any]] = {
     "trace": lambda: import_module("flax.nnx.tracers").TraceState(),
     "pattern": re.compile,
     "reference": weakref.ref,
+    "element": _element,
     "error": _error,
     "future": _future,
     "logger": logging.getLogger,

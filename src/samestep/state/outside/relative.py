@@ -160,6 +160,10 @@ class FirstStep:
                     shown.update(ast.walk(node))
                 case ast.Call(ast.Name("print")):
                     shown.update(ast.walk(node))
+                case ast.BinOp(count, ast.Sub(), first) | ast.Compare(count, _, [first]) if meet(
+                    count, first
+                ) and self._is_about(first):
+                    pass  # Only a count of all steps is measured against it.
                 case ast.expr() if meet(*ast.iter_child_nodes(node)):
                     if isinstance(getattr(node, "op", node), _AS_AN_OFFSET):
                         return True
@@ -167,6 +171,11 @@ class FirstStep:
                 case ast.BinOp() | ast.Compare() | ast.Subscript() if node not in shown:
                     found = None if words(node) & counts and words(node) & items else found
         return found
+
+    def _is_about(self, node: ast.AST) -> bool:
+        """Whether this is the first step, give or take a constant."""
+        terms = (each for each in _terms(node) if type(each) is not ast.Constant)
+        return self._firsts.issuperset(map(word_of, terms))
 
     @property
     def may_choose(self) -> bool:

@@ -19,7 +19,7 @@ from samestep.device.arrays import on_device
 from samestep.state.digest import array_digest
 from samestep.state.jax import values as jax
 from samestep.state.outside.kinds import attributes_of, is_a
-from samestep.state.outside.parts import containers, foreign, kind_of, objects
+from samestep.state.outside.parts import containers, foreign, kind_of, native, objects
 from samestep.state.outside.parts.base import BASES, Elements, Items
 from samestep.state.outside.parts.tables import Cells, is_table
 from samestep.state.outside.plain import NOT_PLAIN, plain_node
@@ -44,6 +44,14 @@ def _packed(scalars: list[Any]) -> bytes:
         return msgspec.msgpack.encode(scalars)
     except (OverflowError, UnicodeError):
         return msgspec.msgpack.encode(list(map(plain_node, scalars)))
+
+
+def _unseen(values: list[Any], seen: dict[int, Any]) -> list[Any]:
+    """They are then seen."""
+    fresh = dict(zip(map(_address, values), values, strict=True))
+    values = list(map(fresh.get, filterfalse(seen.__contains__, fresh)))
+    seen |= fresh
+    return values
 
 
 class Sampler:
@@ -100,7 +108,7 @@ class Sampler:
                 yield True, self._of_array(each.array, whole=False)
             elif type(each) is Cells:
                 yield True, each.table.shape
-            elif is_table(type(each)):
+            elif is_table(type(each)) or isinstance(kind_of(each), native.Native):
                 yield False, None
             elif type(each) is containers.Drawn:
                 yield True, self.sample(each.state)
@@ -171,10 +179,10 @@ class Sampler:
                     if kind is set:
                         total.update(_packed(list(map(mark_of_table, group))))
                     if kind is not tuple:
-                        fresh = dict(zip(map(_address, group), group, strict=True))
-                        group = list(map(fresh.get, filterfalse(seen.__contains__, fresh)))
-                        seen |= fresh
+                        group = _unseen(group, seen)
                     todo.append(chain(*group, *(map(dict.values, group) if kind is dict else ())))
+                elif type(kind_of(group[0])) is native.Element:
+                    todo.append(native.inside_elements(_unseen(group, seen)))
                 else:
                     todo.append(map(inside, group))
         return total.intdigest()

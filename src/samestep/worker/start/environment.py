@@ -30,6 +30,7 @@ class OwnFiles(NamedTuple):
     inputs: dict[str, int]
     altered: dict[str, int]
     texts: dict[tuple[str, str], bytes]  # By module and path.
+    input_texts: tuple[bytes, ...] = ()
 
     def edition(self) -> tuple[SourceFile, ...]:
         """The files of `code`."""
@@ -47,7 +48,8 @@ def own_files() -> OwnFiles:
         files = Program.running.files
         reached = files.joined()
         code = reached | files.code
-        return OwnFiles(reached, code, files.inputs, dict(files.altered), dict(files.texts))
+        altered, modules = dict(files.altered), dict(files.texts)
+        return OwnFiles(reached, code, files.inputs, altered, modules, files.input_texts())
     found: dict[str, int] = {}  # There is no launcher, so Python has read the files itself.
     texts: dict[tuple[str, str], bytes] = {}
     for name, module in list(sys.modules.items()):

@@ -169,6 +169,9 @@ class Files:
             self._written_inputs = len(written), tuple(dict.fromkeys(names))
         return self._written_inputs[1]
 
+    def input_texts(self) -> tuple[bytes, ...]:
+        return tuple(x for path, x in self._first_texts.items() if self._name(path) in self.inputs)
+
     def reached_sources(self) -> list[bytes]:
         return [self._sources.copy(*each) for each in self._reached([]).items()]
 

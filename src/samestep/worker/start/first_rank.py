@@ -3,6 +3,7 @@
 import ast
 import linecache
 import os
+import re
 import sys
 from collections.abc import Iterator
 from functools import cache
@@ -18,6 +19,8 @@ _PASSING_ON = "os", "collections.abc"
 _TOLD_LIBRARIES = "accelerate.", "transformers."
 _GETTERS = {"process_index", "is_main_process", "is_world_process_zero", "should_save"}
 _PLAIN_CALLS = {"print", "int", "str", "len", "os.getenv", "os.environ.get"}
+_ASKED_FOR = re.compile(r"""(environ(\.get)?|getenv)[(\[]\s*["']RANK""")
+_NAMED = re.compile(r"""(?<!\w)["']RANK["'](?! (not )?in os\.environ)""")
 _plain_get, _plain_names = _ENVIRON.__getitem__, _ENVIRON.__iter__
 _read: list[int] = []
 
@@ -29,7 +32,7 @@ def watch() -> None:
 
     def get(environment: Any, name: Any) -> Any:
         if name == "RANK":
-            note(rank, by_libraries=name is not listed)
+            note(rank, by_libraries=name is not listed or _is_picked_out(sys._getframe(1)))
         return _plain_get(environment, name)
 
     def names(environment: Any) -> Iterator[Any]:
@@ -46,6 +49,29 @@ def note(rank: int, *, by_libraries: bool = True) -> int:
         if caller and _may_keep(caller, by_libraries=by_libraries):
             _read.append(rank)
     return rank
+
+
+def _is_picked_out(frame: FrameType) -> bool:
+    """Whether code that may get this copy of all variables names the rank."""
+    is_importer = False
+    for each, _ in walk_stack(frame):
+        module, file = str(each.f_globals.get("__name__")), each.f_code.co_filename
+        is_importer |= file.startswith("<frozen importlib")
+        is_taker = not (is_importer or module.startswith(("samestep.", *_TOLD_LIBRARIES)))
+        if (is_taker or is_own(each.f_code)) and _names_rank(file):
+            return True
+        if module.startswith("pydantic_settings."):  # It fills fields, whatever their case.
+            fields = getattr(each.f_locals.get("settings_cls"), "model_fields", None)
+            if _NAMED.search(repr(fields).upper()):
+                return True
+    return False
+
+
+@cache
+def _names_rank(file: str) -> bool:
+    """Other than to ask the environment itself, which is noted when it happens."""
+    source = "".join(linecache.getlines(file))
+    return "RANK" in source and bool(_NAMED.search(_ASKED_FOR.sub("", source)))
 
 
 def _passes_on(frame: FrameType) -> bool:

@@ -32,7 +32,7 @@ from samestep.state.outside.effects.loop import Loop
 from samestep.state.outside.effects.source import FUNCTIONS, Source, last_word
 from samestep.state.outside.kinds import attributes_of, is_a, is_own_code, is_scratch
 from samestep.state.outside.library_code import globals_set_by
-from samestep.state.outside.parts import kind_of
+from samestep.state.outside.parts import is_all_parts, kind_of
 from samestep.state.outside.parts.base import BASES, Items
 from samestep.state.outside.parts.objects import Instance, named
 from samestep.state.outside.plain import NOT_PLAIN, plain_node
@@ -342,7 +342,7 @@ class Calls:
                 return [Own(value)]
             module = "" if is_a(value, ModuleType) else f"{value.__module__}."
             return wrapped or [_DATA if module == "builtins." else Library(module + value.__name__)]
-        is_data = kind_of(value) or is_a(value, BASES) or plain_node(value) is not NOT_PLAIN
+        is_data = is_all_parts(value) or is_a(value, BASES) or plain_node(value) is not NOT_PLAIN
         if is_data or is_own_code(kind):
             return [Own(value)]
         kind = Logger if is_a(value, Logger | LoggerAdapter) else kind

@@ -35,6 +35,7 @@ from samestep.state.outside.parts import (
     containers,
     foreign,
     iterators,
+    native,
     objects,
     running,
     streams,
@@ -69,6 +70,11 @@ def kind_of(value: Any) -> Kind | None:
     kind = _kind(exact)
     may_be_marked = kind and (exact.__dictoffset__ or type(kind) is objects.Instance)
     return None if may_be_marked and is_scratch(value) else kind
+
+
+def is_all_parts(value: Any) -> bool:
+    """Whether the search sees each change to it. A connection also has settings, or a file."""
+    return (kind := kind_of(value)) is not None and type(kind) is not native.Database
 
 
 @lru_cache(4096)
@@ -106,6 +112,7 @@ def _kind(kind: type) -> Kind | None:
         (is_plain_object and not issubclass(kind, NO_DATA), objects.Instance()),
         (kind is np.random.SeedSequence, foreign.Seeds()),
         (kind is type(reader(())), foreign.Rows()),
+        (in_native_memory := native.kind_for(kind), in_native_memory),
         (is_librarys_iterator and not issubclass(kind, NO_DATA), _FOREIGN),
     ]
     return next((found for fits, found in choices if fits), None)

@@ -40,8 +40,7 @@ class Iterator(Kind):
     """
 
     def read(self, value: Any, saved: Saved) -> Parts:
-        # The numbers in a database's cursor are not its place. See `effects/places.py`.
-        if iterators.wraps_the_loop(value) or type(value).__module__ == "sqlite3":
+        if iterators.wraps_the_loop(value):
             return Parts()
         return Parts({YIELD: (_batches_taken(value), _counts(value))})
 

@@ -54,6 +54,7 @@ _SET_BY_EACH_CALL, _FIELDS = ("truncation", "padding"), msgspec.json.Decoder(dic
 _WRITE = r"(\[.*\])*( *[-+*/|]?=(?!=)|\.(add|append|extend|pop|remove|update|[a-z]+_)\()"
 _WRITE_IN_PLACE = r"(\[.*\] *[-+*/|]?| *[-+*/|])=(?!=)"
 _PAINTING = "alpha_composite", "paste", "putalpha", "putdata", "putpixel"
+_PALETTE = "(palette)"
 _MOVES = {("os", "read"), ("os", "readv"), ("os", "lseek")}
 
 
@@ -132,12 +133,21 @@ class Picture(Named):
     def read(self, value: Stack, saved: Saved) -> Parts:
         if (image := self._image(value)) is ABSENT:
             return Parts()
-        return Parts({"(pixels)": (image.mode, image.size, image.tobytes())})
+        found: dict[str, Any] = {"(pixels)": (image.mode, image.size, image.tobytes())}
+        if image.palette:
+            found[_PALETTE] = image.palette.mode, bytes(image.palette.palette)
+        return Parts(found)
 
     def put(self, value: Stack, key: str, item: Any) -> None:
-        if item[:2] != ((image := self._image(value)).mode, image.size):
+        image = self._image(value)
+        if key == _PALETTE:  # In place, since a pen has it too.
+            image.palette.mode, image.palette.palette = item
+            image.palette.dirty = 1
+            image.load()
+        elif item[:2] == (image.mode, image.size):
+            image.paste(sys.modules["PIL.Image"].frombytes(*item))
+        else:
             raise Gone
-        image.paste(sys.modules["PIL.Image"].frombytes(*item))
 
     def _image(self, stack: Stack) -> Any:
         found = self.find(stack)
@@ -242,6 +252,8 @@ def _candidates(
     for function, name in pairwise(names):
         if function in _MOVES and _is_read(number := _along(scope, name)[-1]):
             yield Descriptor, name, number
+        elif function[-1] == "Draw" and is_of(image := _along(scope, name)[-1], "PIL", "Image"):
+            yield Picture, name, image
     for name in sorted(set(names)):
         for at, (owner, item) in enumerate(pairwise(_along(scope, name)), 1):
             if is_a(owner, ModuleType) and not kind_of(owner):

@@ -24,7 +24,7 @@ import numpy as np
 
 from samestep.state.outside.interpreter import ABSENT
 from samestep.state.outside.kinds import attributes_of, is_scratch
-from samestep.state.outside.parts import is_ours, kind_of
+from samestep.state.outside.parts import is_all_parts, is_ours
 from samestep.state.outside.parts.base import UNREADABLE, Parts
 from samestep.state.outside.parts.running import Frame, Gone, variables
 from samestep.state.outside.plain import NOT_PLAIN, plain_node
@@ -149,7 +149,7 @@ class Process(Frame):
         self._first = _settings() | {_ENVIRON + name: x for name, x in os.environ.items()}
         self._first |= _of_jax()
         for key, (owner, name) in _assigned(stack.frames):
-            if kind_of(owner) or is_ours(owner) or is_scratch(owner) or saved.holds(owner):
+            if is_all_parts(owner) or is_ours(owner) or is_scratch(owner) or saved.holds(owner):
                 continue
             if _is_same(first := _attribute(owner, name), _attribute(owner, name)):
                 self._first[key], self._owners[key] = first, id(owner)
@@ -232,7 +232,9 @@ def _attribute(owner: Any, name: str) -> Any:
     if name in (held := attributes_of(owner)):
         return held[name]
     is_declared = getattr_static(owner, name, ABSENT) is not ABSENT
-    if not kind_of(owner) and (is_declared or type(owner).__module__.startswith("torch.backends")):
+    if not is_all_parts(owner) and (
+        is_declared or type(owner).__module__.startswith("torch.backends")
+    ):
         with suppress(Exception):  # A library's object may be in any condition.
             return getattr(owner, name)
     return ABSENT

@@ -1,0 +1,109 @@
+"""The parts of what the standard library keeps in native memory: hashes, XML and databases."""
+
+import sys
+from collections.abc import Iterator
+from contextlib import closing, suppress
+from itertools import chain
+from operator import attrgetter
+from typing import Any
+
+import numpy as np
+
+from samestep.state.outside.kinds import living
+from samestep.state.outside.parts.base import CONTENT, FIXED, Elements, Items, Kind, Parts
+from samestep.state.outside.saved import Saved
+
+_HASHES = "_hashlib", "_blake2", "_md5", "_sha1", "_sha2", "_sha256", "_sha512", "_sha3", "hmac"
+_OF_ELEMENT = "tag", "attrib", "text", "tail"
+_LARGEST_DATABASE = 16 << 20  # Each search copies it.
+_COUNTERS = 24, 40, 92  # Where a database's header counts writes, which a restore adds to.
+
+
+def kind_for(kind: type) -> Kind | None:
+    match str(kind.__module__), kind.__name__:
+        case module, _ if module in _HASHES and hasattr(kind, "hexdigest"):
+            return Hash()
+        case "xml.etree.ElementTree", "Element":
+            return Element()
+        case "xml.etree.ElementTree", "ElementTree":
+            return Tree()
+        case "sqlite3", "Connection":
+            return Database()
+        case "sqlite3", "Cursor":
+            return Cursor()
+    return None
+
+
+class Native(Kind):
+    """Stored samples of a preamble lack what lies in these."""
+
+
+class Hash(Native):
+    def read(self, value: Any, saved: Saved) -> Parts:
+        return Parts({FIXED: value.digest() if value.digest_size else value.digest(16)})
+
+
+class Element(Native):
+    def read(self, value: Any, saved: Saved) -> Parts:
+        return Parts({key: getattr(value, key) for key in _OF_ELEMENT} | {CONTENT: Items(value[:])})
+
+    def put(self, value: Any, key: str, item: Any) -> None:
+        if key == CONTENT:
+            value[:] = item
+        else:
+            setattr(value, key, item)
+
+
+def inside_elements(elements: list[Any]) -> Iterator[Any]:
+    """All that these hold, at the speed of C."""
+    readers: list[Any] = [len, *map(attrgetter, _OF_ELEMENT)]
+    return chain(*(map(each, elements) for each in readers), *elements)
+
+
+class Tree(Native):
+    def read(self, value: Any, saved: Saved) -> Parts:
+        return Parts({"(root)": value.getroot()})
+
+    def put(self, value: Any, key: str, item: Any) -> None:
+        value._setroot(item)
+
+
+class Cursor(Native):
+    """The numbers in it are not its place. See `effects/places.py`."""
+
+    def read(self, value: Any, saved: Saved) -> Parts:
+        return Parts(passages={"(connection)": value.connection})
+
+
+class Database(Native):
+    """A connection of SQLite's. One to a file is the program's own affair."""
+
+    def read(self, value: Any, saved: Saved) -> Parts:
+        with suppress(value.Error):  # It may be closed, or be another thread's.
+            files = [file for _, _, file in _pragma(value, "database_list")]
+            if files[0]:
+                return Parts()
+            [[pages]], [[page]] = _pragma(value, "page_count"), _pragma(value, "page_size")
+            if value.in_transaction or files[1:] or not 0 < pages * page <= _LARGEST_DATABASE:
+                return Parts({FIXED: (value.total_changes, pages)})
+            content = np.frombuffer(value.serialize(), np.uint8).copy()
+            for at in _COUNTERS:
+                content[at : at + 4] = 0
+            return Parts({CONTENT: Elements(content)})
+        return Parts()
+
+    def put(self, value: Any, key: str, item: Any) -> None:
+        sqlite = sys.modules["sqlite3"]
+        for cursor in living(lambda kind: sqlite.Cursor in kind.__mro__):
+            with suppress(sqlite.ProgrammingError):  # It may be closed.
+                if cursor.connection is value and cursor.description:
+                    cursor.execute("")  # An unfinished query of the first rows would lock them.
+        with closing(sqlite.connect(":memory:")) as source:
+            source.deserialize(item.tobytes())
+            value.commit()
+            source.backup(value)
+
+
+def _pragma(connection: Any, name: str) -> list[Any]:
+    """A cursor that is made so lacks the connection's `row_factory`."""
+    return list(sys.modules["sqlite3"].Cursor(connection).execute(f"pragma {name}"))

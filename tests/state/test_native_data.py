@@ -1,0 +1,110 @@
+"""What passes leave in a library's native memory is restored, or is named as unsaved."""
+
+import sys
+
+import pytest
+
+from tests.interface.small_jobs import result, run, write
+from tests.open.test_shrinks import AS_IF_LONG
+from tests.state.test_restored_data import program
+
+__all__ = ["program"]
+
+IMAGE = "from PIL import Image, ImageDraw; x = Image.new('P', (16, 1))"
+XML = "import xml.etree.ElementTree as ET; x = ET.fromstring('<a><b k=\"0\"/></a>')"
+DATABASE = "import sqlite3; x = sqlite3.connect(':memory:'); x.execute('create table t (k)')"
+INSERT, SUM = "x.execute('insert into t values (?)', [n])", "[*x.execute('select sum(k) from t')]"
+COLORS = "x.convert('RGB').tobytes()"
+RESTORED = {
+    "a palette": (f"{IMAGE}; pen = ImageDraw.Draw(x)", "pen.point((n, 0), (n, 3, 4))", COLORS),
+    "a new pen": (IMAGE, "ImageDraw.Draw(x).point((n, 0), (n, 3, 4))", COLORS),
+    "new elements": (XML, "ET.SubElement(x[-1], 'c', k=str(n)).tail = 'd'", "ET.tostring(x)"),
+    "an attribute": (XML, "x[0].set('k', x[0].get('k') + '1')", "ET.tostring(x)"),
+    "a text": (XML, "x[0].text = f'{x[0].text}{n}'", "ET.tostring(x)"),
+    "one of many": (
+        f"{XML}; x.extend([ET.Element('c') for _ in range(2000)])",
+        "x[999].text = f'{x[999].text}{n}'",
+        "x[999].text",
+    ),
+    "a tree": (
+        f"{XML}; x = ET.ElementTree(x)",
+        "x.getroot().append(ET.Comment(str(n)))",
+        "ET.tostring(x.getroot())",
+    ),
+    "rows": (DATABASE, f"{INSERT}; x.commit()", SUM),
+    "a connection's setting": (
+        DATABASE,
+        "x.text_factory = bytes if n == 1 else x.text_factory",
+        "x.text_factory",
+    ),
+    "a cursor's rows": (f"{DATABASE}; x = x.cursor()", f"{INSERT}; x.connection.commit()", SUM),
+}
+NAMED = {
+    "a hash": ("import hashlib; x = hashlib.sha256()", "x.update(b'a')"),
+    "a hash of any length": ("import hashlib; x = hashlib.shake_128()", "x.update(b'a')"),
+    "a hash of Python's own": ("import hashlib; x = hashlib.blake2b()", "x.update(b'a')"),
+    "a transaction": (DATABASE, INSERT),
+    "a temporary table": (
+        DATABASE.replace("create", "create temp"),
+        f"{INSERT}; x.commit()",
+    ),
+}
+
+
+@pytest.fixture(params=RESTORED)
+def restored(request):
+    if "PIL" in RESTORED[request.param][0]:
+        pytest.importorskip("PIL")
+    return RESTORED[request.param]
+
+
+def test_it_is_restored(program, restored):
+    before, change, value = restored
+    program.write(before, f"{change}; see({value})").assert_resumes()
+
+
+@pytest.mark.slow
+def test_a_fork_ends_like_its_parent(shell, restored):
+    before, change, value = restored
+    write(shell, before=before, loop=f"{change}; state['w'] += sum(repr({value}).encode())")
+    whole = result(run(shell, workers=1))
+    shell.run("fork", "run", "--at", 6, "--dir", "fork")
+    assert result(run(shell, workers=2, folder="fork")) == whole
+
+
+@pytest.mark.parametrize("case", NAMED)
+def test_it_is_named_only_if_a_pass_changes_it(program, case):
+    before, change = NAMED[case]
+    assert program.write(before, change).run().carried.unsaved == ("x",)
+    assert program.write(f"{before}; n = 0; {change}", "see(type(x))").run().data[8] == b""
+
+
+@pytest.mark.slow
+def test_a_long_job_does_not_resume_with_half_a_hash(shell):
+    before, change = NAMED["a hash"]
+    write(shell, before=before, loop=change, after="print(x.hexdigest())")
+    run(shell, "--until", 6, workers=1, code=75)
+    options = "--dir", "run", "--coordinators", 1, "--workers", 1
+    job = shell.start("run", *options, "train.py", program=(sys.executable, "-c", AS_IF_LONG))
+    assert "`x`" in job.ends_with(2).err
+
+
+@pytest.mark.parametrize(
+    ("before", "inside"),
+    [
+        (DATABASE.replace(":memory:", "rows.db"), f"{INSERT}; n % 2 and x.commit()"),
+        (DATABASE, f"see({SUM})"),
+        (DATABASE, "n == 2 and x.close()"),
+        (XML, "see(ET.tostring(x), x.find('b').attrib)"),
+        (f"{IMAGE}; ImageDraw.Draw(x).point((0, 0), (1, 2, 3))", f"see({COLORS})"),
+    ],
+)
+def test_a_file_or_a_read_carries_nothing(program, before, inside):
+    if "PIL" in before:
+        pytest.importorskip("PIL")
+    assert program.write(before, inside).run().data[8] == b""
+
+
+def test_a_restored_database_equals_that_of_a_rank_that_went_on(program):
+    unbroken = program.write(*RESTORED["rows"][:2]).run()
+    assert program.run(unbroken, 3).carried.kept == unbroken.carried.kept != {}
