@@ -1,11 +1,15 @@
 """The carried data that version 0.5.0 saved is restored whole, and what it lacks is named."""
 
+import sys
+
 import msgspec
 import pytest
 
 from samestep.core.carried import OLDER
 from samestep.state.outside.relative import own_sources
 from samestep.state.outside.restoring import read_load
+from tests.interface.small_jobs import write
+from tests.open.test_shrinks import AS_IF_LONG
 from tests.state.test_restored_data import HEAD, HELD, program
 from tests.state.written.loads import FILE, PROGRAMS
 
@@ -39,6 +43,41 @@ def test_what_a_comprehension_had_gathered_is_named(program):
     (name,) = program.run(unbroken, 3, saved=[]).carried.lost
     assert name.startswith(f"{OLDER}the statement in line")
     assert not program.run(unbroken, 3).carried.lost
+
+
+TABLE = "import pandas; x = pandas.DataFrame({'a': [0]}); x['b'] = 1"
+
+
+@pytest.mark.parametrize(
+    ("before", "inside", "is_lost"),
+    [
+        (TABLE, "x.loc[len(x)] = [n, n]", True),
+        (TABLE + "\ndef add_row(n): x.loc[len(x)] = [n, n]", "add_row(n)", True),
+        (TABLE, "see(x['a'])", False),
+        ("x = threading.local(); x.k = 0", "x.k += n", True),
+        ("import contextvars; x = contextvars.ContextVar('x')", "x.set(x.get(0) + 1)", True),
+        ("x = threading.local(); x.k = 0", "if n > 5: x.k += n", True),
+    ],
+)
+def test_a_write_that_it_could_not_see_is_named(program, monkeypatch, before, inside, is_lost):
+    if "pandas" in before:
+        pytest.importorskip("pandas")
+    monkeypatch.setattr("samestep.state.outside.older.own_sources", programs_sources)
+    unbroken = program.write(before, inside).run()
+    assert list(program.run(unbroken, 3, saved=[]).carried.lost) == [f"{OLDER}`x`"] * is_lost
+    assert not program.run(unbroken, 3).carried.lost
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("first", [0, 9])
+def test_this_versions_long_job_with_such_a_write_survives_a_kill_and_a_stop(shell, first):
+    loop = f"if job.rank == 0 and n >= {first}: x.k += 1\nif (n, job.rank) == (3, 1): die_once()"
+    before, after = "import threading; x = threading.local(); x.k = 0", "print('SUM', x.k)"
+    write(shell, before=before, loop=loop, after=after)
+    options = "run", "--dir", "run", "--coordinators", 1, "--workers", 2
+    as_if_long = sys.executable, "-c", AS_IF_LONG
+    shell.run(*options, "--until", 7, "train.py", program=as_if_long, code=75)
+    assert f"SUM {12 - first}" in shell.run(*options, "train.py", program=as_if_long).out
 
 
 def test_a_comprehension_that_is_dropped_lacks_nothing(program):

@@ -133,6 +133,7 @@ class Carried:
         ]
         reached = self._census.take([(roots[x].value, known[x]) for x in roots], sampler, covered)
         self._links = Links(self._census, reached, [*firsts, *sampler.saved.by_name.values()])
+        self._unseen_by_older = older.unseen(self._waits, self._census) if IS_KNOWN else []
         self._texts = MadeTexts(self._census, job, inputs)
         me = weakref.proxy(self)
         self._judge = Judge(
@@ -146,6 +147,7 @@ class Carried:
             words = {x.word for x in (*share.own, *share.common) if not x.is_quiet} if share else ()
             bars = [".".join((*x.name, "n")) for x in self._held.values() if type(x) is Bar]
             lacking = older.lacking(self._waits, bars + (share.left if share else []), words)
+            lacking += self._unseen_by_older
             if writers := older.writers_in(share.left if share else ()):
                 self._search(whole=False)  # Restored data may say that it was made anew.
                 stale = (x for x in writers if self._effects.deciders[x.rpartition(".")[2]])
@@ -226,7 +228,8 @@ class Carried:
         lacking = search.unsaved | {f"what {str(x.path[0])[:-2]} had" for x in ended}
         changes = search.changes + (self._preamble.record() if self._preamble else [])
         changes += self._judge.place
-        if not (changes or lacking or search.sinks):
+        # Empty data does not say which version has saved it.
+        if not (changes or lacking or search.sinks or self._unseen_by_older):
             return NOTHING_SINCE + b"%d" % self._since if self._since else b""
         load = Load(
             self._since, changes, sorted(lacking), sorted(_names(search.sinks)), self._program

@@ -10,8 +10,11 @@ from collections.abc import Collection, Iterator
 from types import CodeType
 
 from samestep.core.carried import OLDER, listed
+from samestep.state.outside.census import Census
 from samestep.state.outside.exempt import MAKERS_OF_SINKS
 from samestep.state.outside.frames import instruction_at
+from samestep.state.outside.parts.foreign import ContextVariable, ThreadLocal
+from samestep.state.outside.parts.tables import Table
 from samestep.state.outside.relative import nodes_of, own_sources, scopes_in, uses_results, word_of
 from samestep.state.outside.waits import Waits
 
@@ -30,6 +33,32 @@ def lacking(waits: Waits, left: Collection[str], restored: Collection[str]) -> l
             listed([word]) for word in sorted(_out_of_step(tree, start[0]).intersection(restored))
         )
     return [OLDER + each for each in found]
+
+
+def unseen(waits: Waits, census: Census) -> list[str]:
+    """The tables and the thread's own values that the loop writes into. It saw no such write."""
+    kinds = Table, ThreadLocal, ContextVariable
+    paths = (each.path for each in census.all() if type(each.kind) in kinds and not each.was_held)
+    words = {str(path[-1]).removeprefix("[") for path in paths}
+    todo: list[ast.AST] = []
+    for code, offset in waits if words else ():
+        at = instruction_at(code, offset).positions
+        nodes = ast.walk(scopes_in("".join(linecache.getlines(code.co_filename)))[0])
+        loops = (each for each in nodes if isinstance(each, ast.For | ast.While))
+        todo += (x for x in loops if x.lineno <= ((at and at.lineno) or 0) <= (x.end_lineno or 0))
+    own = [x for x in (_nodes_with("def ") if todo else ()) if type(x) is ast.FunctionDef]
+    written = set[str]()
+    for node in (x for each in todo for x in ast.walk(each)):
+        match node:
+            case (
+                ast.Subscript(owner, _, ast.Store())
+                | ast.Attribute(owner, _, ast.Store())
+                | ast.Call(ast.Attribute(owner, "set"))
+            ):
+                written.update(map(word_of, ast.walk(owner)))
+            case ast.Call(called) if name := word_of(called):
+                todo += [each for each in own if each.name == name and each not in todo]
+    return [OLDER + listed([word]) for word in sorted(words & written)]
 
 
 def collected(callback: Collection[CodeType], restored: Collection[str]) -> list[str]:
