@@ -53,3 +53,32 @@ def test_a_stream_of_xml_goes_on_or_is_named(program):
     resumed = program.run(unbroken, 3)
     assert unbroken.seen[8] == ["('8',)"]
     expect(resumed.carried.lost or resumed.seen[8] == unbroken.seen[8])
+
+
+@open_bug("library-sampler-in-own-object-restarts")
+def test_any_librarys_object_that_only_a_method_names_is_restored(program):
+    before = """
+        from wsgiref.headers import Headers
+        class Notes:
+            def __init__(self): self.kept = Headers()
+            def add(self): self.kept.add_header('a', 'b'); return len(self.kept)
+        notes = Notes()
+    """
+    unbroken = program.write(before, "see(notes.add())").run()
+    resumed = program.run(unbroken, 3)
+    expect(resumed.carried.lost or resumed.seen[8] == unbroken.seen[8])
+
+
+@open_bug("own-log-handler-loses-its-rows")
+def test_the_list_of_a_programs_own_log_handler_is_restored(program):
+    before = """
+        import logging
+        class Keep(logging.Handler):
+            def emit(self, record): self.rows.append(record.msg)
+        keep, log = Keep(), logging.Logger('rows')
+        keep.rows = []; log.addHandler(keep)
+    """
+    unbroken = program.write(before, "log.error(n); see(len(keep.rows))").run()
+    resumed = program.run(unbroken, 3)
+    assert unbroken.seen[8] == ["(9,)"]
+    expect(resumed.carried.lost or resumed.seen[8] == unbroken.seen[8])

@@ -15,7 +15,19 @@ XML = "import xml.etree.ElementTree as ET; x = ET.fromstring('<a><b k=\"0\"/></a
 DATABASE = "import sqlite3; x = sqlite3.connect(':memory:'); x.execute('create table t (k)')"
 INSERT, SUM = "x.execute('insert into t values (?)', [n])", "[*x.execute('select sum(k) from t')]"
 COLORS = "x.convert('RGB').tobytes()"
+SAMPLER = (
+    "from scipy import stats\nclass A:\n  def draw(self): return self.x.{}\nx = A(); x.x = stats.{}"
+)
 RESTORED = {
+    "a Halton sequence": (SAMPLER.format("random(1)", "qmc.Halton(2, seed=0)"), "pass", "x.draw()"),
+    "a Sobol sequence": (SAMPLER.format("random(1)", "qmc.Sobol(2, seed=0)"), "pass", "x.draw()"),
+    "a distribution": (SAMPLER.format("rvs()", "norm(); x.x.random_state = 1"), "pass", "x.draw()"),
+    "one of vectors": (SAMPLER.format("rvs()", "dirichlet([1, 2], seed=1)"), "pass", "x.draw()"),
+    "polars": (
+        "import polars; x = polars.DataFrame({'k': [0]})",
+        "x.extend(polars.DataFrame({'k': [n]}))",
+        "x.rows()",
+    ),
     "a palette": (f"{IMAGE}; pen = ImageDraw.Draw(x)", "pen.point((n, 0), (n, 3, 4))", COLORS),
     "a new pen": (IMAGE, "ImageDraw.Draw(x).point((n, 0), (n, 3, 4))", COLORS),
     "new elements": (XML, "ET.SubElement(x[-1], 'c', k=str(n)).tail = 'd'", "ET.tostring(x)"),
@@ -40,6 +52,8 @@ RESTORED = {
     "a cursor's rows": (f"{DATABASE}; x = x.cursor()", f"{INSERT}; x.connection.commit()", SUM),
 }
 NAMED = {
+    "a sheet": ("import openpyxl; x = openpyxl.Workbook().active", "x.append([n])"),
+    "a workbook": ("import openpyxl; x = openpyxl.Workbook()", "x.active['A1'] = n"),
     "a hash": ("import hashlib; x = hashlib.sha256()", "x.update(b'a')"),
     "a hash of any length": ("import hashlib; x = hashlib.shake_128()", "x.update(b'a')"),
     "a hash of Python's own": ("import hashlib; x = hashlib.blake2b()", "x.update(b'a')"),
@@ -51,10 +65,15 @@ NAMED = {
 }
 
 
+def require_libraries(source):
+    for name in "PIL", "scipy", "polars", "openpyxl":
+        if name in source:
+            pytest.importorskip(name)
+
+
 @pytest.fixture(params=RESTORED)
 def restored(request):
-    if "PIL" in RESTORED[request.param][0]:
-        pytest.importorskip("PIL")
+    require_libraries(RESTORED[request.param][0])
     return RESTORED[request.param]
 
 
@@ -75,6 +94,7 @@ def test_a_fork_ends_like_its_parent(shell, restored):
 @pytest.mark.parametrize("case", NAMED)
 def test_it_is_named_only_if_a_pass_changes_it(program, case):
     before, change = NAMED[case]
+    require_libraries(before)
     assert program.write(before, change).run().carried.unsaved == ("x",)
     assert program.write(f"{before}; n = 0; {change}", "see(type(x))").run().data[8] == b""
 
@@ -94,14 +114,16 @@ def test_a_long_job_does_not_resume_with_half_a_hash(shell):
     [
         (DATABASE.replace(":memory:", "rows.db"), f"{INSERT}; n % 2 and x.commit()"),
         (DATABASE, f"see({SUM})"),
+        (SAMPLER.format("rvs()", "norm()"), "x.draw(), x.x.mean()"),
+        (RESTORED["polars"][0], "see(x.sort('k').to_numpy(), x['k'].sum())"),
+        (NAMED["a sheet"][0], "see(x.cell(n + 1, 1).value)"),
         (DATABASE, "n == 2 and x.close()"),
         (XML, "see(ET.tostring(x), x.find('b').attrib)"),
         (f"{IMAGE}; ImageDraw.Draw(x).point((0, 0), (1, 2, 3))", f"see({COLORS})"),
     ],
 )
 def test_a_file_or_a_read_carries_nothing(program, before, inside):
-    if "PIL" in before:
-        pytest.importorskip("PIL")
+    require_libraries(before)
     assert program.write(before, inside).run().data[8] == b""
 
 

@@ -73,8 +73,8 @@ def kind_of(value: Any) -> Kind | None:
 
 
 def is_all_parts(value: Any) -> bool:
-    """Whether the search sees each change to it. A connection also has settings, or a file."""
-    return (kind := kind_of(value)) is not None and type(kind) is not native.Database
+    """Whether the search sees each change to it."""
+    return (kind := kind_of(value)) is not None and type(kind) not in native.READ_IN_PART
 
 
 @lru_cache(4096)

@@ -1,4 +1,4 @@
-"""The parts of what the standard library keeps in native memory: hashes, XML and databases."""
+"""The parts of libraries' hashes, documents, databases and samplers, wherever they are kept."""
 
 import sys
 from collections.abc import Iterator
@@ -9,13 +9,14 @@ from typing import Any
 
 import numpy as np
 
+from samestep.core.entries import digest_of
 from samestep.state.outside.kinds import living
 from samestep.state.outside.parts.base import CONTENT, FIXED, Elements, Items, Kind, Parts
 from samestep.state.outside.saved import Saved
 
 _HASHES = "_hashlib", "_blake2", "_md5", "_sha1", "_sha2", "_sha256", "_sha512", "_sha3", "hmac"
 _OF_ELEMENT = "tag", "attrib", "text", "tail"
-_LARGEST_DATABASE = 16 << 20  # Each search copies it.
+_LARGEST_COPY = 16 << 20  # Each search copies it.
 _COUNTERS = 24, 40, 92  # Where a database's header counts writes, which a restore adds to.
 
 
@@ -31,6 +32,17 @@ def kind_for(kind: type) -> Kind | None:
             return Database()
         case "sqlite3", "Cursor":
             return Cursor()
+        case "polars.dataframe.frame", "DataFrame":
+            return Columns()
+        case "openpyxl.workbook.workbook", "Workbook":
+            return Workbook()
+        case "openpyxl.worksheet.worksheet", "Worksheet":
+            return Sheet()
+        case module, _ if module.startswith("scipy.stats."):
+            bases = {each.__name__ for each in kind.__mro__}
+            if bases & {"rv_frozen", "multi_rv_frozen"}:
+                return Distribution()
+            return Engine() if "QMCEngine" in bases else None
     return None
 
 
@@ -68,6 +80,52 @@ class Tree(Native):
         value._setroot(item)
 
 
+class Engine(Native):
+    """A quasi-random sequence of SciPy's."""
+
+    def read(self, value: Any, saved: Saved) -> Parts:
+        return Parts(dict(vars(value)))
+
+    def put(self, value: Any, key: str, item: Any) -> None:
+        vars(value)[key] = item
+
+
+class Distribution(Native):
+    """A frozen one of SciPy's. NumPy's global generator is seeded for each pass."""
+
+    def read(self, value: Any, saved: Saved) -> Parts:
+        is_global = value.random_state is vars(np.random.mtrand)["_rand"]
+        return Parts({"random_state": None if is_global else value.random_state})
+
+    def put(self, value: Any, key: str, item: Any) -> None:
+        value.random_state = item
+
+
+class Columns(Native):
+    """A DataFrame of Polars'."""
+
+    def read(self, value: Any, saved: Saved) -> Parts:
+        if value.estimated_size() > _LARGEST_COPY or "Object" in map(str, value.dtypes):
+            return Parts({FIXED: value.shape})
+        return Parts({CONTENT: Elements(np.frombuffer(value.clone().__getstate__(), np.uint8))})
+
+    def put(self, value: Any, key: str, item: Any) -> None:
+        value.__setstate__(item.tobytes())
+
+
+class Workbook(Native):
+    def read(self, value: Any, saved: Saved) -> Parts:
+        return Parts({FIXED: tuple(value.worksheets)})
+
+
+class Sheet(Native):
+    """One of openpyxl's. A read may add an empty cell."""
+
+    def read(self, value: Any, saved: Saved) -> Parts:
+        cells = [(at, x.value) for at, x in value._cells.items() if x.value is not None]
+        return Parts({FIXED: digest_of(ascii(cells))})
+
+
 class Cursor(Native):
     """The numbers in it are not its place. See `effects/places.py`."""
 
@@ -84,7 +142,7 @@ class Database(Native):
             if files[0]:
                 return Parts()
             [[pages]], [[page]] = _pragma(value, "page_count"), _pragma(value, "page_size")
-            if value.in_transaction or files[1:] or not 0 < pages * page <= _LARGEST_DATABASE:
+            if value.in_transaction or files[1:] or not 0 < pages * page <= _LARGEST_COPY:
                 return Parts({FIXED: (value.total_changes, pages)})
             content = np.frombuffer(value.serialize(), np.uint8).copy()
             for at in _COUNTERS:
@@ -102,6 +160,9 @@ class Database(Native):
             source.deserialize(item.tobytes())
             value.commit()
             source.backup(value)
+
+
+READ_IN_PART = Database, Distribution, Sheet, Workbook  # They have settings too.
 
 
 def _pragma(connection: Any, name: str) -> list[Any]:
