@@ -18,7 +18,7 @@ from .worker import Worker
 from .world import require
 
 KINDS = "paused", "mute", "one link", "full disk", "reads hang", "share hangs"
-KINDS += "steps hang", "steps crash", "never joins"
+KINDS += "steps hang", "steps crash", "never joins", "deaf"
 _EVER_S, _PATIENCE_S = 10**6, 300
 
 
@@ -55,6 +55,8 @@ def _strike(job, victim, kind):
             world.processes[victim].pause(_EVER_S)
         case "mute":
             world.cut([(victim, each) for each in peers + job.ledger.addresses], _EVER_S)
+        case "deaf":
+            world.cut([(each, victim) for each in peers + job.ledger.addresses], _EVER_S)
         case "one link":
             peer = world.random.choice(peers)
             world.cut([(victim, peer), (peer, victim)], _EVER_S)

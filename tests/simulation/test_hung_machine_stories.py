@@ -1,5 +1,7 @@
 """A fault that stays on one machine costs that machine, and not the job."""
 
+from collections import defaultdict
+
 import pytest
 
 from samestep.core.entries import Policy
@@ -114,3 +116,56 @@ def test_a_step_that_lacks_memory_on_the_spare_too_fails_the_job(monkeypatch):
     with pytest.raises(Violation, match="the job failed: rank 1 was killed at step 8"):
         job.world.run(300)
     assert len(job.turned_away) == 1
+
+
+def hang_after_a_step(monkeypatch, is_struck):
+    begun = defaultdict(set)
+
+    def fault(worker):
+        begun[worker] |= {worker.step} if is_struck(worker) else set()
+        if len(begun[worker]) > 2:
+            worker.pause(10**6)
+
+    at_each_step(monkeypatch, fault)
+
+
+@pytest.mark.parametrize("workers", [1, 2])
+def test_a_pool_rests_a_machine_whose_new_workers_soon_hang_again(monkeypatch, workers):
+    job = Unattended([workers] * 3, machines=3, min_machines=2, pool=True)
+    odd, history = job.agents()[1], job.referee.history
+    with monkeypatch.context() as fault:
+        hang_after_a_step(fault, lambda worker: worker.agent is odd)
+        assert job.world.run(40, lambda: history.cursor > 80)
+    assert job.world.run(120, lambda: odd.machine in history.view.machines)
+    comes_to(job, history.cursor + 5)
+    assert not job.turned_away
+
+
+def test_a_rank_that_hangs_on_any_machine_costs_a_pool_only_one(monkeypatch):
+    job = Unattended([1] * 5, machines=5, min_machines=2, pool=True)
+    history = job.referee.history
+    hang_after_a_step(monkeypatch, lambda worker: worker.go.assignment.rank == 1)
+    job.world.run(60)
+    assert job.world.run(30, lambda: len(history.view.machines) >= 4)
+    assert not job.turned_away
+
+
+def test_a_pool_goes_on_without_an_older_machine_once_its_idle_worker_is_replaced(monkeypatch):
+    job = Unattended([1] * 3, machines=3, min_machines=2, pool=True)
+    hang_steps(monkeypatch, job.agents()[1])
+    assert job.world.run(5, lambda: job.referee.history.cursor > 7)
+
+
+def test_a_newcomer_still_gets_the_time_for_a_first_step_that_is_idle_for_long(monkeypatch):
+    job = Unattended([1] * 2, machines=3, min_machines=2, pool=True)
+    [new], warm = add(job, 1), set()
+
+    def warm_up(worker):
+        if worker.agent is new and worker not in warm:
+            warm.add(worker)
+            worker.pause(6)
+
+    at_each_step(monkeypatch, warm_up)
+    assert has_place(job, new)
+    comes_to(job, job.referee.history.cursor + 20)
+    assert not job.turned_away and new.machine in job.referee.history.view.machines

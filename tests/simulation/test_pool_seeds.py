@@ -29,6 +29,11 @@ def test_a_pool_commits_and_saves_while_one_fault_stays():
     assert sum(events[f"for good: {kind}"] for kind in lasting.KINDS) == len(seeds)
 
 
+@pytest.mark.parametrize("seed", [0, 5, 9])  # It held up a roll call, or a checkpoint in seed 5.
+def test_a_pool_goes_on_without_a_machine_that_calls_and_hears_nothing(seed):
+    lasting.simulate(World(seed), ["deaf"])
+
+
 def test_no_set_of_coordinators_loses_what_another_has_saved():
     events = sum((run_seed("sets", seed) for seed in range(150)), Counter())
     assert events["write fenced"] and events["set not formed"] and events["set taken up"]

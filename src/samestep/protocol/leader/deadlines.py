@@ -12,7 +12,9 @@ like slow work. Such ranks get far longer, and the work that their replacement e
 One that computes, reads or writes is most likely not hung, but may spin, so it gets longer still.
 
 A machine counts as *hung* once a second worker there has been replaced at one step, or a fourth if
-it keeps at work. Its passes do not count, since their work may be its rank's alone.
+it keeps at work. Its passes do not count, since their work may be its rank's alone. A pool's older
+machine is hung as soon as idle workers are replaced there alone. It has *relapsed* if that happens
+again after less work than such a hang costs.
 """
 
 from collections import Counter
@@ -63,7 +65,11 @@ class Deadlines:
         # have ended that step in less.
         self.hung: dict[int, float] = {}
         self.outdone: dict[int, float] = {}
+        self.relapsed: int | None = None
         self._missed_steps: Counter[int] = Counter()
+        # The agent whose idle workers were replaced last, and the time of the steps since then.
+        self._replaced: int | None = None
+        self._since_replaced_s = 0.0
         self._misses = self._stalls = 0
         self._blamed: set[int] = set()
         self._missed_at = 0  # The latest step at which a deadline was missed.
@@ -152,6 +158,8 @@ class Deadlines:
             self.missed_starts.update(each.machine.id for each in starting)
             self._note_hangs(heartbeats, late, policy, 1, deadline_s)
             evict, self._blamed = late & self._blamed, late - self._blamed
+            if evict and policy.pool:
+                self._note_replaced(heartbeats, evict, policy, deadline_s)
             self._misses, self._silence_s = self._misses + 1, 0.0
             return MissedDeadline(
                 f"ranks {spell(late)} missed the deadline of {deadline_s:g} s", tuple(evict)
@@ -207,9 +215,25 @@ class Deadlines:
             agent, activity = each.machine.id, each.activity
             if late.intersection(activity.busy) - {*each.loop.passing} and not activity.starting:
                 self._missed_steps[agent] += misses
-                is_at_work = activity.quiet_s - activity.worked_s <= policy.deadline_s
+                is_at_work = _is_at_work(each, policy)
                 if self._missed_steps[agent] >= _HUNG_MISSES * (2 if is_at_work else 1):
                     self.hung[agent] = had_s
+
+    def _note_replaced(
+        self, heard: Sequence[Heartbeat], evict: set[int], policy: Policy, had_s: float
+    ) -> None:
+        first, *others = (each for each in heard if evict.intersection(each.activity.busy))
+        is_new = first.is_newcomer or first.activity.starting
+        has_own_work = evict == {0} and 0 in first.loop.passing
+        # If a second machine hangs in one step, the step may be long on any.
+        if others or self.hung or is_new or has_own_work or _is_at_work(first, policy):
+            self._replaced = None
+            return
+        agent, lost_s = first.machine.id, LATE_DEADLINES * policy.deadline_s
+        self.hung[agent] = had_s
+        is_again = agent == self._replaced and 0 < self._since_replaced_s < lost_s
+        self.relapsed = agent if is_again else None
+        self._replaced, self._since_replaced_s = agent, 0.0
 
     def was_missed_at(self, step: int) -> bool:
         return self._missed_at >= step
@@ -232,6 +256,7 @@ class Deadlines:
             self.outdone |= {agent: had_s for agent, had_s in self.hung.items() if took_s < had_s}
             self.hung.clear()
             self._missed_steps.clear()
+            self._since_replaced_s += took_s
         while self._misses and step >= self._missed_at and took_s < self._deadline_s(policy) / 2:
             self._misses -= 1
 
@@ -242,6 +267,10 @@ class Deadlines:
 def _allowed_s(heartbeat: Heartbeat, deadline_s: float, *, cold: bool) -> float:
     deadline_s *= _PREPARING_DEADLINES if cold and heartbeat.activity.preparing else 1
     return start_s(deadline_s) if heartbeat.activity.starting else deadline_s
+
+
+def _is_at_work(heartbeat: Heartbeat, policy: Policy) -> bool:
+    return heartbeat.activity.quiet_s - heartbeat.activity.worked_s <= policy.deadline_s
 
 
 def _all_in_a_pass(heartbeats: Sequence[Heartbeat]) -> bool:

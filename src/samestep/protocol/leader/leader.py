@@ -38,7 +38,14 @@ from samestep.core.entries import (
     View,
 )
 from samestep.core.errors import Exit
-from samestep.core.messages.agents import Drain, ExitOrder, Heartbeat, ResultList, Vote
+from samestep.core.messages.agents import (
+    Drain,
+    ExitOrder,
+    Heartbeat,
+    HeartbeatReply,
+    ResultList,
+    Vote,
+)
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History
 from samestep.protocol.leader import departures, proofs, suspects
@@ -105,13 +112,16 @@ class Leader:
                 return
         except MustHalt as halt:
             return self.request_halt(halt.exit_order)
+        view = self._history.view if heartbeat.view != term.directive.view else None
+        if term.roster.is_deaf(heartbeat, (term.directive.term, term.directive.serial)):
+            return self._port.send(agent, HeartbeatReply(term.directive, view))
         is_new = agent not in term.roster.heartbeats
         if not term.roster.hear(heartbeat, self._port.now()):
             return
         if is_new:
             self._must_halt = self._arrivals.reason_to_halt(heartbeat) or self._must_halt
             self._phase.welcome(heartbeat)
-        term.reply(heartbeat, self._history.view if heartbeat.view != term.directive.view else None)
+        term.reply(heartbeat, view)
         if agent in term.members:
             # A program that is shut down with its machine may exit with any code.
             departs = term.roster.policy.pool and heartbeat.notice_s is not None

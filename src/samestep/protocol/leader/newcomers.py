@@ -40,6 +40,7 @@ _OTHER_BITS = (
     "the program's compute depends on something that is missing from `state`"
 )
 _REMEMBERED, _SHOWN = 20_000, 5
+_RESTING_DEADLINES = 100  # To try a machine that has relapsed costs six.
 Key = TypeVar("Key")
 Value = TypeVar("Value")
 
@@ -214,6 +215,13 @@ class Newcomers:
         if had_s is None or agent in self._term.members:
             return ""
         self._roster.note_slow([agent])
+        if agent == self._term.deadlines.relapsed and agent not in self._roster.hung_once:
+            self._roster.rest(agent, rest_s := _RESTING_DEADLINES * self._roster.policy.deadline_s)
+            self._port.warn(
+                f"{heartbeat.machine.address} is the last spare to be used for {rest_s:g} s: its "
+                "workers hung again soon after they were replaced"
+            )
+            return ""
         if agent not in self._roster.hung_once:  # What it waited for may have come just then.
             self._roster.hung_once.add(agent)
             return ""

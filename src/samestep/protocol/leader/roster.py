@@ -27,6 +27,7 @@ from samestep.protocol.leader.bad_links import BadLinks
 _QUIET_S = 2.0  # If no new agent has come for this long, no more are expected.
 _QUIET_STEPS = 0.1  # A pool that has lost every machine waits so long, up to a time-out.
 _NAMED_LINKS = 5
+_DEAF_TIMEOUTS = 10
 _REMEMBERED_TIMEOUTS = 60  # An agent that is silent for so long is like one that never came.
 
 
@@ -37,6 +38,8 @@ class Roster:
         self._heard_at: dict[int, float] = {}
         self._gone_at: dict[int, float] = {}  # In the order in which they went.
         self._silences: Counter[int] = Counter()  # By agent, since a step last passed.
+        # By agent that is behind: its last directive, and the replies that it has missed since.
+        self._unheeded: dict[int, tuple[tuple[int, int], int]] = {}
         self._agent_by_home: dict[str, int] = {}
         self._began_at = self._arrival_at = self._now = now
         self.called_at = -inf  # The latest first call of an agent that had yet to be enrolled.
@@ -59,6 +62,7 @@ class Roster:
         # Those that hung in their last step, and in their last two. See `newcomers`.
         self.hung_once: set[int] = set()
         self.hung_again: set[int] = set()
+        self._resting_until: dict[int, float] = {}
         self.benched: Callable[[], Collection[str]] = tuple  # By home. See `SuspectRecord`.
 
     def hear(self, heartbeat: Heartbeat, now: float) -> bool:
@@ -78,6 +82,19 @@ class Roster:
         if heartbeat.start is not None:
             self._newcomers.clear()
         self.heartbeats[machine.id], self._heard_at[machine.id] = heartbeat, now
+        return True
+
+    def is_deaf(self, heartbeat: Heartbeat, told: tuple[int, int]) -> bool:
+        """Whether no reply has brought it on for long. Its heartbeats then count for nothing."""
+        agent = heartbeat.machine.id
+        heard, count = self._unheeded.pop(agent, (None, 0))
+        count = count + 1 if heard == heartbeat.heard else 0
+        if heartbeat.heard < told:
+            self._unheeded[agent] = heartbeat.heard, count
+        if count * self.policy.heartbeat_s <= _DEAF_TIMEOUTS * self.policy.machine_timeout_s:
+            return False
+        if self._gone_at.pop(agent, None) is not None:  # So it is remembered while it calls.
+            self._gone_at[agent] = self._now
         return True
 
     def expect(self, agent: int, now: float) -> None:
@@ -133,6 +150,7 @@ class Roster:
         for agent in agents:
             del self._gone_at[agent]
             self._slow_at.pop(agent, None)
+            self._unheeded.pop(agent, None)
 
     def _expiry(self, agent: int) -> float:
         timeout_s = self.policy.machine_timeout_s
@@ -230,6 +248,10 @@ class Roster:
     def note_slow(self, agents: Iterable[int]) -> None:
         self._slow_at |= dict.fromkeys(agents, self._now)
 
+    def rest(self, agent: int, seconds: float) -> None:
+        """Makes it the last spare to be used. Only one rests, since the program may be at fault."""
+        self._resting_until = {agent: self._now + seconds}
+
     def count_bad_links(self) -> None:
         """Counts the links that failed in the last attempt although both ends are alive."""
         links = {
@@ -251,6 +273,7 @@ class Roster:
     def _forget_hangs(self, agents: Collection[int]) -> None:
         self.hung_once.difference_update(agents)
         self.hung_again.difference_update(agents)
+        self._resting_until = {x: at for x, at in self._resting_until.items() if x not in agents}
 
     def failing_links(self) -> str:
         """Names the links that have failed since a step last passed, if any have."""
@@ -264,7 +287,8 @@ class Roster:
     def _avoided(self) -> set[int]:
         homes = self._agent_by_home
         benched = (homes[each] for each in self.benched() if each in homes)
-        return self.unstarted.union(self.hung_again, benched)
+        resting = (agent for agent, until in self._resting_until.items() if self._now < until)
+        return self.unstarted.union(self.hung_again, benched, resting)
 
     @property
     def _quiet(self) -> bool:
