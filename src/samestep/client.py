@@ -543,9 +543,11 @@ class Target:
         while self.folder.live:
             require_own(self.folder.path, self.folder.path / "run.json")
             note = self.folder.note()
+            if not self.folder.live:  # A launch that has just ended no longer names its secret.
+                break
             file = Path(note.secret_file) if note.secret_file else None
             # A run that is starting in a copy has yet to replace the original's addresses.
-            # And a launch that is leaving no longer names its secret.
+            # And one that follows a launch has yet to name its own secret.
             is_over = note.ended_with and not (note.launched or file)
             addresses = [] if is_over or self.folder.is_copied(note) else note.coordinators
             with closing(Client(addresses, read_secret(file) if addresses else b"")) as client:

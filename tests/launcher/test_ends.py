@@ -147,7 +147,21 @@ def test_a_resize_that_comes_too_late_is_refused_and_forgotten(shell):
     assert RunFiles(shell.folder / "run").history().resize is None
 
 
-def test_a_stop_that_meets_a_late_rank_saves_the_step_before_too(shell):
+SHOWS_THE_STOP = """
+import sys
+if "coordinator" in sys.orig_argv:
+    from samestep.protocol.leader.leader import Leader
+
+    def request_stop(leader, request=Leader.request_stop, **how):
+        request(leader, **how)
+        open("heard", "w").close()
+
+    Leader.request_stop = request_stop
+"""
+
+
+@pytest.mark.parametrize("by_signal", [True, False])
+def test_a_stop_that_meets_a_late_rank_saves_the_step_before_too(shell, by_signal):
     loop = """
         if n == 30:
             once(f"held-{job.rank}")
@@ -157,11 +171,18 @@ def test_a_stop_that_meets_a_late_rank_saves_the_step_before_too(shell):
     small_jobs.write(shell, before=before, loop=loop, steps=6000)
     script = shell.folder / "train.py"
     script.write_text(script.read_text().replace("slots=4", "slots=4, balance=True"))
-    job = shell.start("run", "--dir", "run", "--machines", 2, "train.py")
+    (hook := shell.folder / "hook").mkdir()
+    (hook / "sitecustomize.py").write_text(SHOWS_THE_STOP)
+    line = "run", "--dir", "run", "--machines", 2, "train.py"
+    job = shell.start(*line, env={"PYTHONPATH": str(hook)} if by_signal else {})
     shell.until(lambda: len(list(shell.folder.glob("held-*"))) == 2)
     files = RunFiles(shell.folder / "run")
     target = Target(None, tuple(files.note().coordinators), read_secret(files.path / "secret"))
-    assert target.request(StopRequest(), 120)
+    if by_signal:
+        job.signal(signal.SIGTERM)
+        shell.until((shell.folder / "heard").exists)
+    else:
+        assert target.request(StopRequest(), 120)
     (shell.folder / "go-0").touch()
     shell.until(lambda: "the others cover for 127." in files.history().view.reason)
     (shell.folder / "go-1").touch()

@@ -1,11 +1,17 @@
 """Commands reach a pool through any of its machines, and say when they have not."""
 
+import os
 import signal
 
 import pytest
 
+from samestep.cli import control
 from samestep.client import Target
-from tests.launcher.hosts import network_of_this_process
+from samestep.core.messages.agents import StopRequest
+from samestep.launcher.run_folder import RunFolder
+from samestep.storage import pool_sets
+from samestep.storage.run_files import Note
+from tests.launcher.hosts import kill_all, network_of_this_process
 
 pytestmark = pytest.mark.slow
 
@@ -15,7 +21,8 @@ def with_secret(shell):
     shell.environment["SAMESTEP_SECRET"] = shell.secret
 
 
-def test_a_machine_with_no_seat_stops_a_pool_that_has_not_begun(shell):
+def two_of_three(shell):
+    """A pool that has not begun. Only its first machine has a seat."""
     network, machines = network_of_this_process(), []
     target = Target(None, (f"{network}.1:29610",), shell.secret.encode())
     options = "--pool", "3-3", "--coordinators", 1, "--checkpoint-dir", "shared", shell.script
@@ -23,9 +30,52 @@ def test_a_machine_with_no_seat_stops_a_pool_that_has_not_begun(shell):
         own = "--host", f"{network}.{number}", "--dir", f"m{number}"
         machines.append(shell.start("launch", *own, *options))
         shell.status_when(lambda now: len(now.agents) == len(machines), target)
+    return machines
+
+
+def test_a_machine_with_no_seat_stops_a_pool_that_has_not_begun(shell):
+    machines = two_of_three(shell)
     assert shell.run("stop", "--dir", "m2", "--json").json["state"] == "stopped"
     for each in machines:
         each.ends_with(75)
+
+
+def test_a_resume_waits_until_the_folder_has_the_stop_of_such_a_pool(shell, monkeypatch):
+    seated, _ = two_of_three(shell)
+    os.kill(seated.process.pid, signal.SIGSTOP)  # Its coordinator goes on.
+    shell.run("stop", "--dir", "m2")
+
+    def look_and_wake(folder, look=pool_sets.last_halt):
+        found = look(folder)
+        os.kill(seated.process.pid, signal.SIGCONT)
+        return found
+
+    monkeypatch.setattr(pool_sets, "last_halt", look_and_wake)
+    control.resume(checkpoint_dir=str(shell.folder / "shared"), timeout=120)
+    halt, is_resumed = pool_sets.last_halt(shell.folder / "shared")
+    assert halt.code == 75 and is_resumed
+    for each in shell.commands[:2]:
+        each.ends_with(75)
+
+
+@pytest.mark.parametrize("is_own_set", [True, False])
+def test_a_new_machine_with_a_wrong_secret_says_so(shell, is_own_set):
+    machines, network = two_of_three(shell), network_of_this_process()
+    own = "--host", f"{network}.3", "--dir", "m3", "--pool", "3-3", "--checkpoint-dir", "shared"
+    own += "--coordinators", 1 if is_own_set else f"{network}.1:29610"
+    odd = shell.start("launch", *own, shell.script, env={"SAMESTEP_SECRET": shell.secret * 2})
+    shell.until(lambda: "secret" in odd.err)
+    kill_all(shell, odd, *machines)
+
+
+@pytest.mark.parametrize("entries", [0, 7])  # A pool's machine notes none.
+def test_a_request_finds_a_launch_over_that_ends_as_it_looks(tmp_path, monkeypatch, entries):
+    monkeypatch.delenv("SAMESTEP_SECRET", raising=False)
+    home = RunFolder(tmp_path)
+    home.publish(Note([f"{network_of_this_process()}.1:29610"], "secret", launched=True))
+    monkeypatch.setattr("samestep.client.require_own", lambda *_: home.note_end(entries))
+    assert not Target.of_run(tmp_path).request(StopRequest())
+    assert not home.note().launched
 
 
 def test_a_resume_by_the_folder_is_refused_while_coordinators_hold_that(shell):

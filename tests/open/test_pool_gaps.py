@@ -6,6 +6,7 @@ from samestep.core.entries import View
 from samestep.core.errors import Exit
 from tests.faults.conftest import make  # noqa: F401
 from tests.faults.pools import Pool
+from tests.faults.test_lost_keepers import LOSS, NAMED, with_program
 from tests.open.expected import expect, open_bug
 
 pytestmark = pytest.mark.slow
@@ -67,3 +68,18 @@ def test_an_unsharded_pool_grows_during_its_replay(make):  # noqa: F811
     pool.close()
     grown = (each for each in pool.ledger(View) if each.reason.startswith("resizing"))
     expect(any(each.start < 20 for each in grown))
+
+
+@open_bug("pool-waits-for-a-keeper")
+def test_a_pool_that_has_its_least_goes_on_without_a_keeper(make):  # noqa: F811
+    pool = with_program(make(Pool, pool="2-3", coordinators=1))
+    pool.add(), pool.add()
+    pool.has(2)
+    last = pool.add()
+    pool.logs(NAMED)
+    pool.kill_hosts(last)
+    goal = pool.status().committed_steps + 20
+    end = pool.status(lambda now: now.over or (now.machines == 2 and now.committed_steps > goal))
+    if end.over:
+        pool.ends(Exit.USAGE, LOSS)
+    expect(not end.over)

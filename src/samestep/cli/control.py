@@ -16,6 +16,7 @@ from samestep.cli.options import (
 )
 from samestep.cli.status import print_status
 from samestep.client import TIMEOUT_S, Target
+from samestep.core.entries import Halt
 from samestep.core.errors import NOTICE_S, UsageError
 from samestep.core.messages.agents import ResizeRequest
 from samestep.launcher.options import MAX_MACHINES
@@ -53,7 +54,7 @@ def resume(
     if (coordinators is None) == (checkpoint_dir is None) or (checkpoint_dir and machines):
         raise UsageError("give --coordinators, or for a pool with its own only --checkpoint-dir")
     if checkpoint_dir is not None:
-        if halt := pool_sets.last_halt(shared := locate(checkpoint_dir))[0]:
+        if halt := _last_halt(shared := locate(checkpoint_dir), timeout):
             _refuse_if_held(shared, timeout)
             pool_sets.ask_to_resume(shared, halt)
         elif not Archive(shared).segments():
@@ -61,6 +62,17 @@ def resume(
         return print("the pool may go on: start its machines")
     number = Target.of_options(None, coordinators, secret_file).resume(machines or 0, timeout)
     print(f"run {number} is open: start its agents")
+
+
+def _last_halt(shared: Location, timeout_s: float) -> Halt | None:
+    """A pool that had not begun shows its stop only as its coordinators leave."""
+    give_up = time.monotonic() + timeout_s
+    while True:
+        sign = None if Archive(shared).segments() else pool_sets.latest(shared).sign
+        halt = pool_sets.last_halt(shared)[0]
+        if halt or not sign or sign.is_closed or time.monotonic() > give_up:
+            return halt
+        time.sleep(0.2)
 
 
 def _refuse_if_held(shared: Location, timeout_s: float) -> None:

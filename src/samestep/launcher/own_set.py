@@ -26,7 +26,7 @@ from samestep.launcher import other_job
 from samestep.launcher.cluster import SHARED_S, OneMachine
 from samestep.launcher.commands import Commands
 from samestep.launcher.pool_home import PoolHome
-from samestep.launcher.progress import Progress
+from samestep.launcher.progress import Progress, UntilJoined
 from samestep.launcher.renumber import mark_host
 from samestep.launcher.seating import in_order
 from samestep.launcher.set_watch import Watch
@@ -233,7 +233,7 @@ class _Machine(OneMachine):
         await asyncio.gather(super().keep_seats(), self._keep_sign())
 
     def open_progress(self) -> Progress:
-        return Progress(silent=True)
+        return UntilJoined()
 
     def _show(self) -> None:
         shared = self._watch.shared

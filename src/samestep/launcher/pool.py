@@ -20,7 +20,7 @@ from samestep.launcher.hosts import await_own_name
 from samestep.launcher.logs import log_as
 from samestep.launcher.options import AgentOptions, check_coordinator_count
 from samestep.launcher.own_set import LAST_PORT, serve_pool
-from samestep.launcher.progress import Progress
+from samestep.launcher.progress import Progress, UntilJoined
 from samestep.launcher.run_folder import RunFolder
 from samestep.launcher.supervisor import RunResult
 from samestep.storage.run_files import Note
@@ -114,4 +114,4 @@ class PoolMachine(OneMachine):
         return first
 
     def open_progress(self) -> Progress:
-        return Progress(silent=True)  # Only a coordinator's host keeps asking the leader.
+        return UntilJoined()  # Only a coordinator's host keeps asking the leader.

@@ -58,3 +58,10 @@ class Progress:
 
     def close(self) -> None:
         pass
+
+
+class UntilJoined(Progress):
+    """Says only why a machine has yet to hear from a leader."""
+
+    def show(self, status: Status) -> None:
+        self._due = math.inf
