@@ -22,5 +22,5 @@ These are arguments, and not runs.
 The simulator's `lasting` leaves one fault on one machine, and requires new steps and checkpoints. It has no shared history, which the outside check's `--lasting` requires too.
 
 - It found [`failed-restart-fails-a-pool`](bugs/failed-restart-fails-a-pool.md).
-- A simulated machine that sends for ever and hears nothing held up a roll call for 300 s, in one seed of four. TCP cannot send without hearing, so that fault was taken out of the scenario. On real processes, `--seed 1 --seconds 0 --lasting deafen` kept every promise.
+- A simulated machine that sends for ever and hears nothing held up a roll call for 300 s, in one seed of four. That is [mended](bugs/deaf-machine-holds-a-job.md). On real processes, `--seed 1 --seconds 0 --lasting deafen` kept every promise.
 - `--seed 2 --seconds 0 --lasting freeze_workers` **failed**: one step was committed in 120 s, with a deadline of 15 s on a busy host. It was not traced. `pause`, `cut` and `keep_killing` were not run.

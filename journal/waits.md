@@ -9,7 +9,7 @@ The leader works out its reasons at every tick, and a new leader begins its cloc
 
 | It waits for | Clock | Then |
 | --- | --- | --- |
-| An answer to a roll call | A time-out of silence | The machine is lost |
+| An answer to a roll call | A time-out of silence, or [ten more of unheard replies](bugs/deaf-machine-holds-a-job.md) | The machine is lost |
 | Enough machines | None, by design | A stop ends it |
 | A machine for a rank's own data | In a pool, [100 s to an hour by default](bugs/pool-waits-for-a-keeper.md). Otherwise none | Exit 2 |
 | A machine with a checkpoint | A time-out since the last new caller | An older checkpoint, or step 0 |
@@ -19,7 +19,7 @@ The leader works out its reasons at every tick, and a new leader begins its cloc
 | A link that fails | Two attempts | Other machines, or the link that failed longest ago |
 | Checkpoints behind such a link | Ten time-outs | It tries without them |
 | Workers that have yet to call `join` | Two deadlines, or 30 at a run's start | A spare, or a smaller job |
-| A late rank | A deadline, which doubles | A retry, a new worker, and then [another machine](bugs/hung-newcomer-stalls-pool.md) |
+| A late rank | A deadline, which doubles | A retry, a new worker, and then [another machine](bugs/hung-newcomer-stalls-pool.md). A pool [takes that sooner](bugs/relapsing-machine-slows-a-pool.md) |
 | Ranks that are all silent | 30 deadlines with no work, or 300 | New workers, with twice the time |
 | Ranks that all wait | Two time-outs, which double | A retry, or exit 3 |
 | `job.unhurried()`, and the code after the loop | None, by design, unless the rank is paused | |

@@ -15,7 +15,7 @@ Both exited 0, which is worse than the wait, so the fix was taken back.
 **Fix.** The pool waits for as long as its steps have taken, up to an hour, and at least ten `--machine-timeout`s (`leader/lost_keeper.py`). More workers, or a new leader, begin that anew.
 It then exits 2 and names the data. So a young job tells its user within minutes, and a long one gives a new machine time to come.
 
-**Test.** `test_a_pool_halts_if_no_machine_comes_and_resumes_with_the_data`. It replaces an expected failure that wanted the pool to go on.
+**Test.** `test_a_pool_halts_if_no_machine_comes_and_resumes_with_the_data`. The expected failure `test_a_pool_that_has_its_least_goes_on_without_a_keeper` wants the pool to go on.
 
 **Cost.** A machine that comes later than that used to let the pool go on by itself. It now needs `samestep resume`.
 

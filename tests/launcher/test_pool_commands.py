@@ -64,7 +64,7 @@ def test_a_new_machine_with_a_wrong_secret_says_so(shell, is_own_set):
     own = "--host", f"{network}.3", "--dir", "m3", "--pool", "3-3", "--checkpoint-dir", "shared"
     own += "--coordinators", 1 if is_own_set else f"{network}.1:29610"
     odd = shell.start("launch", *own, shell.script, env={"SAMESTEP_SECRET": shell.secret * 2})
-    shell.until(lambda: "secret" in odd.err)
+    shell.until(lambda: "different secret" in odd.err)
     kill_all(shell, odd, *machines)
 
 
