@@ -80,6 +80,7 @@ def _find_set(
     home, shared = PoolHome(commands.folder), watch.shared
     home.require_own_folder(shared)
     home.hand_in_halt(shared)
+    earlier = watch.seen.sign
     watch.look()
     sign = watch.seen.sign
     halt, is_resumed = pool_sets.last_halt(shared)
@@ -88,7 +89,9 @@ def _find_set(
             raise UsageError(why)
         how = f". To go on, give `samestep resume --checkpoint-dir {shared}`"
         return RunResult(halt.code, f"the job has ended: {halt.reason}{how}")
-    if sign and sign.protocol != handshake.PROTOCOL and not (is_resumed and watch.is_vacant):
+    if sign and sign.protocol != handshake.PROTOCOL and not watch.is_vacant:
+        if earlier in (None, sign):  # Only a new sign shows that its machines are still there.
+            return None
         raise UsageError(
             f"the pool runs another version of samestep: its protocol is {sign.protocol}, not "
             f"{handshake.PROTOCOL}. To upgrade it, stop the job first"
