@@ -102,6 +102,20 @@ def test_a_machine_is_sound_only_up_to_its_last_32_audits():
     assert [*map(record.sound_at_of, view.machines), record.sound_at] == [89, 0, 0]
 
 
+@pytest.mark.parametrize(
+    ("name", "ip", "sound_at"),
+    [("a", "1", 89), ("a", "1{}", 89), ("a{}", "1", 89), ("a{}", "1{}", 350)],
+)
+def test_a_machine_with_a_new_home_keeps_the_audits_of_its_host(name, ip, sound_at):
+    record, other = AuditRecord(), Machine(1, "2:7400", 1, "b:/run")
+    for step in range(400):
+        if step % 50 == 0:
+            machine = Machine(0, f"{ip}:7400".format(step), 1, f"{name}:/{step}".format(step))
+            record.apply(replace(view_of([]), machines=(machine, other)))
+        record.apply(commit(step, (5, 5) if step % 10 == 9 else ()))
+    assert (record.sound_at_of(machine), record.sound_at_of(other)) == (sound_at, 89)
+
+
 @pytest.mark.parametrize(("digest", "checked"), [(7, [0, 1, 2, 500, 1000]), (8, [*range(1100)])])
 def test_only_false_alarms_are_rationed(digest, checked):
     record, steps = AuditRecord(), []

@@ -81,3 +81,21 @@ def test_a_failed_review_stays_failed_though_a_later_one_repeats_the_error(shell
     assert "Step 11 is the first that is wrong" in halted.messages[-1]
     (shell.folder / "again").touch()
     assert job.run(code=4).messages[-1] == halted.messages[-1]
+
+
+def test_a_resume_in_another_folder_keeps_a_machines_earlier_steps_in_doubt(shell):
+    before = """
+    is_faulty = os.environ["RANK"] == "1" and os.path.exists("faulty")
+    if is_faulty:
+        os.remove("faulty")
+    is_wrong = lambda step: is_faulty and (step == 3 or step > 9)
+    gradient = lambda part: {"g": np.ones(2) * (1 + is_wrong(part.step))}
+    """
+    write(shell, before=before)
+    options = "--coordinators", 1, "--machines", 3, "--checkpoint-dir", "shared", *UNTIMED
+    (shell.folder / "faulty").touch()
+    shell.run("run", "--dir", "old", *options, "--until", 8, "train.py", code=75)
+    (shell.folder / "faulty").touch()
+    halted = shell.run("run", "--dir", "run", *options, "--audit", 1, "train.py", code=4)
+    assert "Step 3 is the first that is wrong" in halted.messages[-1]
+    assert "fork RUN --at 3 " in halted.messages[-1]

@@ -285,3 +285,14 @@ def test_a_flip_in_a_piece_is_recognized_after_the_last_update(shell):
     job = Job(shell, machines=4, sharded=True, update=update)
     assert model(job.run()) == job.sound_model()
     assert job.suspects() == [("agent-2", "piece", False)]
+
+
+@pytest.mark.parametrize(("bit", "copies", "last"), [(0, 2, 1), (0, 3, 0), (20, 2, 1)])
+def test_a_flip_in_one_piece_does_not_excuse_a_large_change_in_another(shell, bit, copies, last):
+    update = f"""if (n, rank) == (7, 2) and is_first:
+        if piece.name <= "w{last}":
+            flip(piece.state["idle"], {bit})
+        else:
+            piece.state["seen"] += 1000"""
+    job = Job(shell, machines=4, sharded=True, copies=copies, update=update)
+    assert "does not look like a flipped bit" in job.run(code=4).messages[-1]

@@ -2,6 +2,7 @@
 
 import pytest
 
+import samestep
 from tests.interface.small_jobs import run, write
 from tests.interface.test_carried_data import edit
 from tests.interface.test_no_step_left import LOOP
@@ -52,17 +53,12 @@ def test_a_kill_is_survived_after_a_subprocess_has_rewritten_an_input_read_by_de
     expect(code == 0)
 
 
-@open_bug("fork-takes-own-mistake-for-a-glitch")
-def test_a_fork_whose_last_update_came_out_otherwise_is_refused(shell):
-    before = """
-        state["large"], rate = np.zeros(3 << 20), int(os.environ.get("RATE", 0))
-        gradient = lambda part: {"g": state["w"] + 1}
-    """
-    write(shell, before=before, loop="state['w'] += rate * (n >= 9)")
+@open_bug("fork-after-the-last-state-is-unchecked")
+def test_a_fork_after_the_last_recorded_state_has_the_jobs_state(shell):
+    before = 'state["large"], rate = np.zeros(3 << 20), int(os.environ.get("RATE", 0))'
+    write(shell, before=before, loop="state['w'] += rate * (n >= 9); assert n < 10")
     shell.environment["RATE"] = "1"
-    run(shell, workers=1)
+    run(shell, workers=1, code=1)
     del shell.environment["RATE"]
-    fork = shell.start("fork", "run", "--at", 10, "--dir", "fork")
-    code = fork.process.wait()
-    assert code in (0, 4) and "step 10: the replay gave other bits" in fork.err
-    expect(code == 4)
+    shell.run("fork", "run", "--at", 10, "--dir", "fork")
+    expect(samestep.load_state(shell.folder / "fork", 10)["w"][0] == 11)

@@ -1,5 +1,6 @@
 """A state that a replay rebuilds between two recorded ones counts only once it is compared."""
 
+import re
 import signal
 from functools import partial
 
@@ -87,6 +88,27 @@ def test_a_fork_has_no_name_that_its_step_has_lost(shell):
         assert shell.run("status", "--dir", at, "--json").json["named"] == named
 
 
+def advised_fork(shell, at):
+    """Makes the fork that the refusal of this one names, and returns its step."""
+    refused = shell.run("fork", "run", "--at", at, "--dir", "fork", code=4)
+    (earlier,) = re.findall(r"variables, or use `samestep fork RUN --at (\d+)", refused.err)
+    shell.run("fork", "run", "--at", earlier, "--dir", "fork")
+    return int(earlier)
+
+
+def test_a_fork_whose_last_update_came_out_otherwise_is_refused(shell):
+    before = f"""
+        {LARGE}
+        rate = int(os.environ.get("RATE", 0))
+        gradient = lambda part: dict(g=state["w"] + 1)
+    """
+    write(shell, before=before, loop="state['w'] += rate * (n >= 9)")
+    shell.environment["RATE"] = "1"
+    run(shell, workers=1)
+    del shell.environment["RATE"]
+    assert advised_fork(shell, 10) < 10
+
+
 @pytest.mark.parametrize("at", [20, 25])
 def test_a_later_step_that_cannot_be_repeated_does_not_keep_the_job_from_a_fork(shell, at):
     glitch = "os.path.exists('glitch') and state['w'][0] == 25"
@@ -96,7 +118,9 @@ def test_a_later_step_that_cannot_be_repeated_does_not_keep_the_job_from_a_fork(
     (shell.folder / "glitch").touch()
     run(shell)
     (shell.folder / "glitch").unlink()
-    assert "cannot be repeated" in shell.run("fork", "run", "--at", at, "--dir", "fork").err
+    earlier = advised_fork(shell, at)
+    assert average(shell, "fork", earlier) == true_average(earlier)
+    run(shell, "--until", at, folder="fork", code=75)
     assert average(shell, "fork", at) == true_average(at)
     assert "unchecked" in shell.run("replay", "--dir", "run", "--step", at - 1).out
     assert "cannot be" not in shell.run("replay", "--dir", "run", "--step", 25, code=4).err

@@ -42,6 +42,7 @@ from samestep.postmortem.rerun import (
 from samestep.postmortem.series import rows_of
 from samestep.protocol.agreement import changes_between
 from samestep.protocol.history import History, forked_job_id
+from samestep.protocol.leader.proofs import fork_before
 from samestep.protocol.leader.stopping import UNRECORDED, other_state
 from samestep.protocol.old_runs import lacks_modes
 from samestep.protocol.retention import File
@@ -95,7 +96,14 @@ def create_fork(
                     f"{files.given} has lost its first checkpoint: fork its parent instead"
                 )
             workers = _size_of_rerun(ledger, at, workers)
-            with rerun_to(at, files, ledger, script, workers, trust=trust) as rebuilt:
+            refusal = (
+                f"The ledger has no state of step {at}, so the one that was rebuilt may be what is "
+                "wrong. Fork with the job's environment variables, or use "
+                f"{fork_before(ledger.history, at)}."
+            )
+            with rerun_to(
+                at, files, ledger, script, workers, trust=trust, refusal=refusal
+            ) as rebuilt:
                 if not rebuilt.same_program and at and ledger.state(at) is None:
                     own = rebuilt.checked and own_state(at, files, ledger, workers, trust=trust)
                     _require_state(ledger, at, rebuilt, own or None)

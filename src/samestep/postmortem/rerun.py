@@ -114,11 +114,13 @@ def rerun_to(
     trust: bool,
     first: int | None = None,
     own_inputs: bool = False,
+    refusal: str = "",
 ) -> Iterator[Rerun]:
     """Reruns step `stop - 1`, and all that leads to it. Yields a job with a checkpoint of `stop`.
 
     If that fails, it says why and exits as `samestep run` would. But the steps from `stop` on only
     serve as a check. If the job's own program cannot repeat one of those, it does without them.
+    With a `refusal`, a later step that gives other bits is a failure too, and that text is added.
     It starts from the newest checkpoint that allows this, or the newest up to step `first`.
     With no `script`, each step is run by the program that the job had then.
     With `own_inputs`, that program also reads the settings that it read then, if they were kept.
@@ -133,7 +135,7 @@ def rerun_to(
         run = partial(
             _run, files, ledger, script, workers, first, earlier, trust=trust, own_inputs=own_inputs
         )
-        yield stack.enter_context(_checked_rerun(run, ledger, stop))
+        yield stack.enter_context(_checked_rerun(run, ledger, stop, refusal))
 
 
 def own_state(
@@ -156,7 +158,7 @@ def own_state(
 
 @contextmanager
 def _checked_rerun(
-    run: Callable[[Path, int, int], RunResult], ledger: LedgerReader, stop: int
+    run: Callable[[Path, int, int], RunResult], ledger: LedgerReader, stop: int, refusal: str
 ) -> Iterator[Rerun]:
     for end in _checked_at(ledger, stop), stop:
         with TemporaryDirectory(prefix="samestep-") as name:
@@ -173,6 +175,9 @@ def _checked_rerun(
         is_later = saved and end > stop and not re.match(r"step \d+: the state", result.reason)
         if not (same and is_later):
             break
+        if refusal and result.code is Exit.NOT_REPRODUCIBLE:
+            mismatch = result.reason.partition(" Likely cause:")[0]
+            RunResult(result.code, f"{mismatch} {refusal}").exit()
         print(
             f"samestep: a later step cannot be repeated ({result.reason}), so the state of step "
             f"{stop} is rebuilt without that check",

@@ -1,6 +1,7 @@
 """What the ledger says of audits so far. `protocol.leader.audits` decides from this alone."""
 
-from collections import deque
+from collections import defaultdict, deque
+from itertools import zip_longest
 from math import isfinite
 
 from msgspec.structs import replace
@@ -18,6 +19,7 @@ from samestep.core.entries import (
     StateSource,
     View,
 )
+from samestep.protocol.suspect_record import host_address, host_name
 
 # A machine that is wrong one time in four passes so many audits once in 10,000 times.
 PASSES_FOR_SOUND = 32
@@ -43,6 +45,8 @@ class AuditRecord:
         # By a machine's home, the step at which it came, and then each whose audit it passed.
         self._passes: dict[str, deque[int]] = {}
         self._unaudited: dict[str, int] = {}  # Likewise, its first step with an unaudited slot.
+        self._gone = defaultdict[str, set[str]](set)  # The homes that have left each host.
+        self._inherited: dict[str, list[int]] = {}  # By home, what is left of their `_trail`.
         self._repaid_at: dict[Cause, int] = {}  # When its false alarms are made up for.
 
     @property
@@ -50,8 +54,16 @@ class AuditRecord:
         """The oldest `sound_at_of` any member. None if the last commit was not open to audits."""
         return min(map(self.sound_at_of, self._machines), default=None) if self._is_on else None
 
+    @property
+    def sound_at_by_home(self) -> int | None:
+        """As `sound_at` was up to version 0.5, in which a new home inherited no doubt."""
+        return min(map(self._sound_at_home, self._machines), default=None) if self._is_on else None
+
     def sound_at_of(self, machine: Machine) -> int:
         """Should the machine compute a wrong slot now, its work from this step on is in doubt."""
+        return min([self._sound_at_home(machine), *self._inherited.get(machine.home, [])[:1]])
+
+    def _sound_at_home(self, machine: Machine) -> int:
         return max(self._passes[machine.home][0], self._unaudited.get(machine.home, self._cursor))
 
     def may_raise(self, cause: Cause) -> bool:
@@ -63,6 +75,7 @@ class AuditRecord:
             case Commit():
                 self._note_commit(entry)
             case View():
+                self._hand_down(entry.machines)
                 self._machines, self._has_new = entry.machines, True
                 for machine in entry.machines:
                     self._passes.setdefault(machine.home, deque([self._cursor], PASSES_FOR_SOUND))
@@ -85,6 +98,29 @@ class AuditRecord:
             case Fork():
                 self._drop_doubt()
                 self._machines, self._passes, self._unaudited = (), {}, {}
+                self._gone, self._inherited = defaultdict(set), {}
+
+    def _hand_down(self, machines: tuple[Machine, ...]) -> None:
+        """A machine that arrives may be any that has left its host, under another home."""
+        old, new = _homes_by_host(self._machines), _homes_by_host(machines)
+        for host, homes in old.items():
+            self._gone[host] |= homes - new[host]
+        for host, homes in new.items():
+            if not (arrived := homes - old[host]) or not (gone := self._gone[host]):
+                continue
+            arrived, gone = arrived - gone, gone - arrived
+            trail = _earliest([*map(self._trail, gone)])
+            for home in arrived:
+                self._inherited[home] = _earliest([trail, self._inherited.get(home, [])])
+            self._gone[host] = gone if len(arrived) < len(gone) else set()
+
+    def _trail(self, home: str) -> list[int]:
+        """The step from which its work so far is in doubt: now, and after each further audit."""
+        own, passes = [], self._passes[home]
+        if (first := self._unaudited.get(home)) is not None:
+            padded = [passes[0]] * (PASSES_FOR_SOUND - len(passes)) + [*passes]
+            own = [max(step, first) for step in padded]
+        return _earliest([own, self._inherited.get(home, [])])
 
     def _drop_doubt(self) -> None:
         self.doubt, self.is_disputed = None, False
@@ -111,3 +147,17 @@ class AuditRecord:
         for machine, count in zip(self._machines, audited.passed, strict=False):
             if count:
                 self._passes[machine.home].append(commit.step)
+                del self._inherited.get(machine.home, [])[:1]
+
+
+def _homes_by_host(machines: tuple[Machine, ...]) -> defaultdict[str, set[str]]:
+    """Each host is there twice, since it may come back with only its name or only its address."""
+    homes = defaultdict[str, set[str]](set)
+    for machine in machines:
+        for host in filter(None, (host_name(machine), host_address(machine))):
+            homes[host].add(machine.home)
+    return homes
+
+
+def _earliest(trails: list[list[int]]) -> list[int]:
+    return [min(x for x in steps if x is not None) for steps in zip_longest(*trails)]

@@ -492,7 +492,9 @@ class History:
             return  # Version 0.2 did not record how many it was to keep.
         # A resume must replay a step to prove itself, so it cannot use the very latest yet.
         provable = self.checks.provable
-        reviews = [x for x in (self.suspects.sound_at, self.audits.sound_at) if x is not None]
+        is_older = not (self.checks.last and self.checks.last.names_all)  # It has deleted more.
+        audited = self.audits.sound_at_by_home if is_older else self.audits.sound_at
+        reviews = [x for x in (self.suspects.sound_at, audited) if x is not None]
         self.retention.review(
             index,
             latest=self.view.policy.keep_checkpoints,
@@ -503,7 +505,7 @@ class History:
                 *self.named.values(),
                 *self._stand_ins(),
                 *self.retention.older(self.view.policy.keep_older),
-                *self.retention.next_after(self.audits.sound_at),
+                *self.retention.next_after(audited),
             ),
             reach=(
                 provable,

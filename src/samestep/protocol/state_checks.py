@@ -22,6 +22,7 @@ class StateChecks:
     def __init__(self) -> None:
         self.step = 0  # The last step on entering which the whole state was recorded,
         self.last: StateCheck | None = None  # and what was recorded.
+        self._steps: list[range] = []  # All such steps.
         self.first = 0  # The digest of the state of step 0.
         # The latest step from which a replay can be compared with the ledger both on a step's
         # results and on the whole state that follows them.
@@ -46,6 +47,11 @@ class StateChecks:
         """Whether a worker that begins at this step lacks data that no checkpoint holds."""
         is_over = self.clear_from is not None and step >= self.clear_from
         return bool(self.unsaved) and step > self.bare and not is_over
+
+    def last_up_to(self, step: int) -> int:
+        """The latest step up to this one whose state was recorded."""
+        steps = next((each for each in reversed(self._steps) if each.start <= step), range(1))
+        return min(steps[-1], step - (step - steps.start) % steps.step)
 
     def note_edit(self) -> None:
         """An edited program has proved itself. Its workers' next report replaces `unsaved`."""
@@ -82,12 +88,22 @@ class StateChecks:
         if step > last_run:
             self.provable = last_run
         if step >= self.step:
+            self._note_step(step)
             self.step, self.last, self.keepers = step, state, self._keepers_in(state)
             marked = {x: self.keepers.pop(x) for x in state.keepers if x.startswith(FORESEEN)}
             self.foreseen = {
                 name.removeprefix(FORESEEN): range(x.first, x.last + 1)
                 for name, x in marked.items()
             }
+
+    def _note_step(self, step: int) -> None:
+        last = self._steps[-1] if self._steps else range(0)
+        if step in last:
+            return
+        if last and (len(last) == 1 or step - last[-1] == last.step):
+            self._steps[-1] = range(last.start, step + 1, step - last[-1])
+        else:
+            self._steps.append(range(step, step + 1))
 
     def _keepers_in(self, state: StateCheck) -> dict[str, Keepers]:
         found = {}

@@ -25,15 +25,15 @@ from samestep.core.entries import (
 SPOILT = "A commit is never taken back, so no resume can mend that"  # A failed review says this.
 
 
-def _host_name(machine: Machine) -> str:
+def host_name(machine: Machine) -> str:
     return machine.home.partition(":/")[0].partition("#")[0]
 
 
-def _host_address(machine: Machine) -> str:
+def host_address(machine: Machine) -> str:
     return machine.address.rpartition(":")[0]
 
 
-def _host_number(machine: Machine) -> str:
+def host_number(machine: Machine) -> str:
     return str(machine.host_number)
 
 
@@ -67,7 +67,7 @@ class SuspectRecord:
         if not (homes := {each.home for each in named}):
             return homes
         old = {each.home for each in self._found_among}
-        for host in _host_name, _host_address, _host_number:
+        for host in host_name, host_address, host_number:
             if len({*map(host, self._found_among)}) > 1:
                 return homes | ({x.home for x in present if host(x) in map(host, named)} - old)
         return homes

@@ -40,6 +40,7 @@ from samestep.core.reduce.tree import size
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.layout import contributors
 from samestep.protocol.leader import suspects, verdicts
+from samestep.protocol.leader.proofs import fork_before
 from samestep.protocol.leader.term import Term
 from samestep.protocol.leader.verdicts import Said
 from samestep.protocol.tally import Tally
@@ -212,11 +213,11 @@ class Audits:
 
     def _halt(self, said: list[Said], remark: str) -> MustHalt:
         machines = (*self._view.machines, *(machine for machine, _ in said))
+        fork = fork_before(self._term.history, min(map(self._record.sound_at_of, machines)))
         return MustHalt(
             Exit.NOT_REPRODUCIBLE,
             f"{self._difference(said, remark)} If it is hardware, earlier steps may be wrong too, "
-            "so go on from before those, on sound machines, with `samestep fork RUN --at "
-            f"{min(map(self._record.sound_at_of, machines))} --dir NEW`.",
+            f"so go on from before those, on sound machines, with {fork}.",
         )
 
     def _difference(self, said: list[Said], remark: str = "") -> str:

@@ -109,9 +109,11 @@ def _judge_pieces(term: Term, view: View, tally: Tally) -> Finding | Tie:
     odd = set(voters).intersection(*map(_alone, split.values()))
     if tally.compared_ranks() or not split or len(odd) not in (1, 2):
         raise MustHalt(Exit.NOT_REPRODUCIBLE, tally.difference)
-    piece = min(split)
-    gap, last_places = tally.gaps_of_piece(piece)
-    is_slight = 0 < last_places <= _MOST_LAST_PLACES
+    gaps = {piece: tally.gaps_of_piece(piece) for piece in split}
+    large = {x: gap for x, (gap, places) in gaps.items() if not 0 < places <= _MOST_LAST_PLACES}
+    piece, is_slight = min(large or split), not large
+    # The review seeks a flip in one piece, which speaks only for those that have the same gap.
+    gap = gaps[piece][0] if len({*large.values()}) < 2 else 0
     if len(split[piece]) == 2:
         claims = [*split[piece].items()]
         tie = _tie(term, view, tally.step, piece, claims, tally.difference, tally.since, False)

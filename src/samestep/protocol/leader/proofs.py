@@ -207,20 +207,27 @@ def explained(exit_order: ExitOrder, history: History) -> str:
         return (
             f"{reason} Before that, the machine at {suspect.machine.address} was outvoted at step "
             f"{suspect.step}. To compute anew all that it may have spoilt, go on with "
-            f"{fork_command(known.sound_at or 0)}."
+            f"{fork_before(history, known.sound_at or 0)}."
         )
     if is_open and _STATES_DIFFER.match(reason):
         agreed = max(history.origin, min(history.checks.step, history.matching.upto))
         reason += (
             " Faulty hardware can also cause this: then resume on sound machines. If that exits 4 "
             "too, go on from the last state that all ranks shared, with "
-            f"{fork_command(min(agreed, known.tie.sound_at) if known.tie else agreed)}."
+            f"{fork_before(history, min(agreed, known.tie.sound_at) if known.tie else agreed)}."
         )
     return reason
 
 
 def fork_command(step: int) -> str:
     return f"`samestep fork RUN --at {step} --dir NEW`"
+
+
+def fork_before(history: History, step: int) -> str:
+    """A fork that computes this step anew. Its state must not need a later step to check it."""
+    if step < history.cursor:
+        step = max(history.checks.last_up_to(step), history.origin)
+    return fork_command(step)
 
 
 def with_last_restart(exit_order: ExitOrder, history: History) -> str:
@@ -286,8 +293,8 @@ def refuted(
     elif not causes:
         remedy += " Faulty hardware, then or now, can also cause this."
         if in_results and step < history.cursor:
-            sound_at = min(step, max(history.audits.sound_at or 0, history.origin))
-            remedy += f" To compute anew all that it may have spoilt, use {fork_command(sound_at)}."
+            fork = fork_before(history, min(step, history.audits.sound_at or 0))
+            remedy += f" To compute anew all that it may have spoilt, use {fork}."
     if would_lack_modes(history, step):
         remedy += (
             " Releases up to 0.2 did not save the modes of layers. If the loop changes one, "

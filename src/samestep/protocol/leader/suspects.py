@@ -23,7 +23,7 @@ from samestep.core.entries import Finding, Machine, Tie, Wrong
 from samestep.core.errors import Exit
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History
-from samestep.protocol.leader.proofs import fork_command
+from samestep.protocol.leader.proofs import fork_before
 from samestep.protocol.leader.term import Term
 from samestep.protocol.suspect_record import SPOILT
 
@@ -63,7 +63,7 @@ def convict(
             raise Acquittal(
                 f"{other.difference} Rank {other.rank} then went to another machine, and differed "
                 f"again at step {step}. So the cause is the program, and not the hardware. Mend "
-                f"it, and go on with {fork_command(other.sound_at)}."
+                f"it, and go on with {fork_before(history, other.sound_at)}."
             )
     is_moved = own is not None and own.rank not in ranks
     is_crowded = _is_crowded(term, [machine])
@@ -151,7 +151,7 @@ def lacks_spare(history: History) -> MustHalt:
         Exit.NOT_REPRODUCIBLE,
         f"{story(finding)}, so the steps from {first} on are in doubt. To check them the job needs "
         "another machine in its place: resume with a spare. Or compute them anew, without that "
-        f"machine, with {fork_command(first)}.",
+        f"machine, with {fork_before(history, first)}.",
     )
 
 
@@ -193,7 +193,7 @@ def spoilt(history: History, step: int, mismatch: str) -> MustHalt | None:
         Exit.NOT_REPRODUCIBLE,
         f"{story(finding)}, as with faulty hardware. Step {step} is the first that is wrong: "
         f"{mismatch}. {SPOILT}. Leave that machine "
-        f"out, and go on with {fork_command(min([step, *owed[:1]]))}.{doubt}",
+        f"out, and go on with {fork_before(history, min([step, *owed[:1]]))}.{doubt}",
     )
 
 
@@ -220,5 +220,6 @@ def require_certainty(history: History, since: Mapping[int, int], *, is_flip: bo
         raise Acquittal(
             f"{first.difference} Or else {story(last)}, as with faulty hardware. The committed "
             f"steps came out the same in a replay, but {doubt}, so the job does not go on by "
-            f"itself. If the program is sound, resume it, or go on with {fork_command(sound_at)}."
+            "itself. If the program is sound, resume it, or go on with "
+            f"{fork_before(history, sound_at)}."
         )
