@@ -4,6 +4,7 @@ import re
 
 import pytest
 
+from samestep.core.entries import decode
 from samestep.postmortem.series import rows_of
 from samestep.storage.run_files import RunFiles
 from tests.interface.small_jobs import result, run, write
@@ -92,5 +93,5 @@ def test_a_review_leaves_no_metric_that_a_wrong_state_gave(shell):
     """
     write(shell, before=f"{BEFORE}scale = lambda part: 1", loop=loop, steps=140)
     assert "had a wrong state" in ended(shell).ends_with(0).err
-    rows = rows_of(RunFiles(shell.folder / "run").entries()).values()
+    rows = rows_of(map(decode, RunFiles(shell.folder / "run").payloads())).values()
     expect({row["weight"] for row in rows if row} == {1})
