@@ -47,10 +47,16 @@ def test_each_message_after_a_flipped_bit_has_a_fork_that_gives_the_right_model(
         assert result(run(shell, folder=f"fork{number}")) == 140
 
 
-@open_bug("07-lone-survivor-drift-rest")
-def test_a_change_on_two_ranks_stops_the_job_though_the_third_dies_in_that_pass(shell):
-    loop = """
-    if n == 9 and job.rank < 2:
+@pytest.mark.parametrize(
+    "test",
+    [
+        "job.rank < 2",
+        pytest.param("min(job.rank, 2) < 2", marks=open_bug("07-lone-survivor-drift-rest")),
+    ],
+)
+def test_a_change_on_two_ranks_stops_the_job_though_the_third_dies_in_that_pass(shell, test):
+    loop = f"""
+    if n == 9 and {test}:
         state["w"] += 1000
     if n == 9 and job.rank == 2:
         die_once()

@@ -117,6 +117,14 @@ def test_a_callback_that_one_rank_has_counts_there(program):  # noqa: F811
     assert (foreseen(program, 0), foreseen(program, 1)) == ({"self.rows"}, set())
 
 
+@pytest.mark.parametrize(
+    ("test", "witnesses"), [("job.rank < 2", [2]), ("job.rank == 0", []), ("n % 2", [])]
+)
+def test_a_rank_that_skips_a_change_of_the_state_by_two_others_is_needed(program, test, witnesses):  # noqa: F811
+    program.write("", f"if n > 98 and {test}: state['w'] += 1")
+    assert [rank for rank in range(3) if foreseen(program, rank)] == witnesses
+
+
 def test_a_test_that_the_rank_does_not_settle_counts_on_every_rank(program):  # noqa: F811
     program.write(ROWS, "if n > 98 and n % job.world_size == job.rank: rows.append(n)")
     assert foreseen(program, 0) == foreseen(program, 2) == {"rows"}

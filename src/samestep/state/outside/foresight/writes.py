@@ -5,12 +5,14 @@ No other process would know of such a change if that rank were lost just after m
 
 import ast
 import linecache
+from collections import Counter
 from collections.abc import Collection, Iterable, Iterator
 from functools import cached_property
 from itertools import accumulate
 from types import CodeType
 from typing import Any, NamedTuple
 
+from samestep.core.keepers import WITNESS
 from samestep.state.outside.census import Census, Known
 from samestep.state.outside.foresight.branches import Branches, Runs
 from samestep.state.outside.foresight.options import Options, staying_off
@@ -69,11 +71,10 @@ class Foresight:
 
     def names(self, rank: int, size: int, wanted: Collection[str]) -> set[str]:
         """What only the step function changes is a cache, unless its last word is `wanted`."""
-        branches = Branches(self._source, rank, size, self._bodies)
-        options = Options(self._source, rank, size, self._off)
-        of_body = self._written(self._bodies, Runs.APART, branches, options)
+        of_body = self._written(self._run_apart(self._bodies, Runs.APART, rank, size))
         found = {name for name in of_body if name.rpartition(".")[2] in wanted}
-        return found.union(self._written(self._loops, Runs.ALIKE, branches, options))
+        of_loop = set(self._run_apart(self._loops, Runs.ALIKE, rank, size))
+        return found.union(self._written(of_loop), [WITNESS] * self._is_witness(of_loop, size))
 
     def tallies(self) -> set[str]:
         return tallies_in(self._source, self._targets, self._bodies)
@@ -82,9 +83,22 @@ class Foresight:
     def _targets(self) -> Targets:
         return Targets(self._source, self._census, self._frames)
 
-    def _written(
-        self, first: Iterable[ast.AST], how: Runs, branches: Branches, options: Options
-    ) -> Iterator[str]:
+    def _is_witness(self, own: set[ast.AST], size: int) -> bool:
+        """Whether two other ranks may agree on a change of the state that this one never makes."""
+        ranks = {0, 1, 2, size - 2, size - 1} if size > 2 else ()
+        theirs = (set(self._run_apart(self._loops, Runs.ALIKE, x, size)) - own for x in ranks)
+        counts = Counter(node for each in theirs for node in each)
+        return any(count > 1 and self._changes_state(node) for node, count in counts.items())
+
+    def _written(self, nodes: Iterable[ast.AST]) -> Iterator[str]:
+        return (_name_of(x)[:_LONGEST_NAME] for x in map(self._changed_by, nodes) if x)
+
+    def _run_apart(
+        self, first: Iterable[ast.AST], how: Runs, rank: int, size: int
+    ) -> Iterator[ast.AST]:
+        """The changes and calls that this rank may make when others do not."""
+        branches = Branches(self._source, rank, size, self._bodies)
+        options = Options(self._source, rank, size, self._off)
         todo = [(each, how) for each in first]
         seen = set(todo)
         for code, by_caller in todo:
@@ -93,14 +107,15 @@ class Foresight:
                 continue
             outer = Runs.APART if Runs.APART in ways else by_caller
             for node in nodes_of(code):
-                target, called = self._changed_by(node), self._functions_at(node)
-                if not (target or called) or (runs := branches.runs(node, code)) is Runs.NEVER:
+                called = self._functions_at(node)
+                counts = called or self._changed_by(node) or self._changes_state(node)
+                if not counts or (runs := branches.runs(node, code)) is Runs.NEVER:
                     continue
                 if options.runs(node, code) is Runs.NEVER:
                     continue
                 runs = outer if runs is Runs.ALIKE else runs
-                if target and runs is Runs.APART:
-                    yield _name_of(target)[:_LONGEST_NAME]
+                if runs is Runs.APART:
+                    yield node
                 todo += (more := {(x, runs) for x in called if x not in self._frames} - seen)
                 seen |= more
 
@@ -120,6 +135,12 @@ class Foresight:
         classes = {name for each in owners for name in classes_of(each)}
         classes |= {"" for each in owners if type(each.kind) is objects.Module}
         return [each for each in functions if source.class_of(each) in classes]
+
+    def _changes_state(self, node: ast.AST) -> bool:
+        match node:
+            case ast.AugAssign(changed) | ast.Subscript(changed, _, ast.Store()):
+                return any(each.was_held for each in self._targets.of(changed))
+        return False
 
     def _changed_by(self, node: ast.AST) -> ast.AST | None:
         """The variable, attribute or container outside the state that it writes to, if any."""
