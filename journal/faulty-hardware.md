@@ -76,6 +76,24 @@ the first above it is kept too.
 The simulator's `hardware` has one machine flip its state once, always or one time in four, or the program change one rank, under the other faults. In its first 600 seeds, 304 reviews passed, 187 machines were kept out, 40 halts named the first wrong step
 and 143 blamed the program. The referee checks each of these from its own account, and catches three planted bugs.
 
+## Limits that only repeated work would lift
+
+A number that was computed once is as plausible wrong as right, so only a second computation can refute it. These verdicts come from that argument, and no fix was built for any.
+
+| Gap | What would have to be repeated |
+| --- | --- |
+| No audits by default under `job.steps`, or without `balance` or a sharded pool | Slots, by a step function that has not agreed to further calls |
+| A small error in a slot that was not sampled | Every slot, as `--audit 1` does |
+| No piece is compared with `copies=1` | Each update, as `copies=2` does |
+| A flip reaches a commit between two comparisons | Every rank's digest of the whole state, before every commit. The job does exit 4, and its fork is right |
+| The faulty machine is lost before it is found | All steps since the last comparison, at every loss of a machine |
+| It returns with a new host name and a new address | In each newcomer's review, all steps in doubt of every machine that has ever left |
+| An evaluation by a machine with wrong slots | The evaluation |
+| Two machines err alike | The slot or the update, on five machines |
+
+If every ledger is lost just at a finding, `verify` of the shared folder exits 0. A real job showed that, and exit 1 if the loss came 8 s later. The copy is then that of a job which was killed just before the comparison,
+so a faster copy could only shorten that time.
+
 ## Left open
 
 - `odd-machine-halts-a-replay` does not fall to this. There all states agree, and it is the sums that differ from the ledger, which says nothing of any one machine. An audit of the replayed step now does, given three machines.

@@ -34,4 +34,4 @@ A review of 0.5.0's design named places that might repeat four causes of lost da
 | --- | --- | --- |
 | `check_fork`, `require_proof` and `latest_restore` relax for a rerun | Harmless: `replay` keeps nothing, and `fork` judges the state and what its checkpoint lacks | With an unsaved generator, forks at a checkpoint, between two, and of such a fork all exited 2 and named it. And [the test for edits](bugs/edited-program-rebuilds-wrong-state.md) |
 | A rerun inherits `--recover lossy` | Harmless: those steps ran without the data, and the fork must accept the loss itself | `test_a_fork_does_not_inherit_its_parents_consent_to_a_loss` |
-| `_checked_rerun` retries without its check | [Open](bugs/fork-takes-own-mistake-for-a-glitch.md): it says so, but the state can be wrong | A run with another environment variable |
+| `_checked_rerun` retries without its check | [Mended](bugs/fork-takes-own-mistake-for-a-glitch.md): the state could be wrong | A run with another environment variable |

@@ -24,4 +24,9 @@ That might save the stories of notices and shrinks, but not those of a kill.
 
 **Test.** `test_a_change_on_two_ranks_stops_the_job_though_the_third_dies_in_that_pass`, in `tests/open/test_faulty_hardware.py`.
 
-**A fix that is left to try.** A draft marked each write to `state` that stands behind a test of the rank, and replayed at a loss only in such programs. Its own test passed. It was not tested more widely, and is not merged. It missed a loss in the last pass, and changes with no such test.
+**The narrower fix.** A rank is a *witness* if the source shows an assignment to the state that it never makes, and that two of the ranks 0, 1, 2 and the last two may make. It counts as a
+[foreseen keeper](../foresight.md), so its loss sends the job back to a checkpoint, where the ranks differ again. The case above now exits 4. A change that one rank makes, as when rank 0 swaps weights to evaluate, has no witness.
+
+**Cost.** Each worker of a job of three or more walks the loop's source five more times, once.
+
+**Left.** Changes that the source does not show: by a call such as `optimizer.step()`, or behind a test that the rank's number does not settle. The expected failure now has `min(job.rank, 2) < 2`. A loss in the last pass was not tested.
