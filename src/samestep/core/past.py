@@ -28,3 +28,4 @@ class Past(Record, frozen=True):
     first_checkpoint: int | None = None  # and that of its checkpoint, if the job has that.
     carries: bool = False  # Whether its checkpoints hold data from outside the state.
     collects: bool = False  # See `Delivered`.
+    ends_on_older: bool = False  # See `carried.ends_on_older`, in the leader.

@@ -26,7 +26,8 @@ class _Anchor:
 
     def require(self, inside: Path = Path()) -> None:
         try:
-            root = os.open(self.folder, os.O_PATH | os.O_DIRECTORY)
+            # On a hung mount, a kill ends this wait. It cannot end one behind another's look-up.
+            root = os.open(self.folder, os.O_RDONLY | os.O_DIRECTORY)
         except (FileNotFoundError, NotADirectoryError):
             raise OSError(errno.ESTALE, _AWAY) from None
         try:

@@ -236,6 +236,8 @@ class Loop:
             if preparers:
                 preparers.start()
             self.self_check.begin_loop(self._saved, self.rank, self._step)
+            if self._past.ends_on_older:
+                self.self_check.refuse_older()
             self._state.begin_loop()  # Its guard must not take that restore for training.
             self._saved, self._session.carried_bytes = [], self.self_check.carried_bytes
             self._session.links = self.self_check.links

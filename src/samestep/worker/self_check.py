@@ -5,7 +5,7 @@ from functools import cache, partial
 
 from msgspec.structs import replace
 
-from samestep.core.carried import ALL_STEPS, READ
+from samestep.core.carried import ALL_STEPS, OLDER, READ, listed
 from samestep.core.entries import digest_of
 from samestep.core.errors import UsageError
 from samestep.core.keepers import FORESEEN, Keepers
@@ -115,6 +115,15 @@ class SelfCheck:
             self._lost = self._lost | dict.fromkeys(names, ALL_STEPS)
         if any(saved):
             self.require_unchanged("restoring the program's own data", "It runs generators again")
+
+    def refuse_older(self) -> None:
+        """Call if the loop has begun with a finished job's last checkpoint, of an older release."""
+        if names := [name for name in self._lost if name.startswith(OLDER)]:
+            raise UsageError(
+                f"the checkpoint lacks {listed(names)}. Without it the code after the loop could "
+                "write over the results of this finished job. Give --recover origin to rebuild it. "
+                "If that code does not depend on it, give --recover lossy"
+            )
 
     def take_place(self, rank: int, world_size: int) -> None:
         self._rank, self._size = rank, world_size

@@ -127,6 +127,11 @@ def delivered_run(_):
     return ["delivered"]
 
 
+def finished_run(_):
+    run("finished", "gathering_job.py")
+    return ["finished"]
+
+
 def sharded_runs(_):
     for rate in (names := ["0.5", "0.25"]):
         run(rate, "sharded_job.py", rate)
@@ -148,7 +153,7 @@ with tempfile.TemporaryDirectory(prefix="runs-") as scratch:
     lone = {"6cfad21-frozen": frozen_run, "1d03edf": run_of_the_first_release}
     lone |= {"d97963f-ended": ended_runs, "d97963f-versioned": versioned_run}
     lone |= {"32862d7-carrying": carrying_runs, "1c1192f-delivered": delivered_run}
-    lone |= {"1c1192f-sharded": sharded_runs}
+    lone |= {"1c1192f-sharded": sharded_runs, "1c1192f-finished": finished_run}
     names = lone.get(RELEASE, runs_of_every_release)(found)
     if RELEASE not in (*lone, "6cfad21"):
         names += runs_since_1f57569(found)

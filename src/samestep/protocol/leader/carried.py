@@ -176,8 +176,7 @@ def check_restore(history: History, policy: Policy, findings: Findings) -> list[
     # gone on from these, so they lacked nothing, or the user accepted that.
     whole = history.resumed_from - {history.view.start if history.view else 0}
     names = [x for x, step in findings.lost.items() if step > whole_up_to and step not in whole]
-    is_restore = (view := history.view) and view.source is not StateSource.LIVE
-    if not (is_restore and view and 0 < view.start <= history.checks.older):
+    if not _restores_older(history):
         names = [name for name in names if not name.startswith(OLDER)]
     if (made := [x for x in names if x.startswith(MADE)]) and _refuses(policy):
         raise MustHalt(
@@ -190,6 +189,18 @@ def check_restore(history: History, policy: Policy, findings: Findings) -> list[
     if names and _refuses(policy):
         raise refusal(history, "the checkpoint cannot give it to this program", names)
     return names
+
+
+def _restores_older(history: History) -> bool:
+    view = history.view
+    is_restore = view and view.source is not StateSource.LIVE
+    return bool(is_restore and view and 0 < view.start <= history.checks.older)
+
+
+def ends_on_older(history: History, policy: Policy) -> bool:
+    """Whether a worker must itself refuse what an older checkpoint lacks, since it has no vote."""
+    is_last = history.finished and history.view is not None and history.view.start == history.cursor
+    return is_last and _restores_older(history) and _refuses(policy)
 
 
 def _starts(start: int, kept: Iterable[Heartbeat]) -> list[int]:

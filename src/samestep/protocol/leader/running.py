@@ -576,7 +576,7 @@ class Running:
             all_keep_from=cover.all_keep_from,
             hashes=self._hashes,
             self_test=step == self._self_test_step,
-            past=history.past,
+            past=replace(history.past, ends_on_older=carried.ends_on_older(history, policy)),
             step_s=history.step_s,
             gaps=history.suspects.gaps if step == history.cursor else (),
             piece_gaps=history.suspects.piece_gaps if step == history.cursor else (),
