@@ -38,6 +38,7 @@ at step 0, for at least their time-out of 1.5 s. The test takes 14 s alone, and 
 | An agent's event loop does long work at the start | The test under asyncio's debug mode | No callback took 0.1 s |
 | The first touch of 40 GB of fresh memory | The test beside it | Passed in 14 s |
 | Writing back the installed packages | The test beside two copies of 2.4 GB | Passed in 14 s |
+| An agent's 24 threads start slowly at step 0 | The code of that day, on one core with 20 busy processes | They took 0.15 s at most, and no callback over 0.7 s. Passed in 95 s |
 | The gate lets the whole first wave in | 26 of the longest tests under the gate | 50 to 140 runnable tasks on 32 cores for minutes, and a watcher stalled for 0.65 s. The test passed in 25 s |
 
 So the failure itself was not reproduced, and the last guess is the only one with evidence. The gate let a test in after any tenth of a second with idle cores. A long test's

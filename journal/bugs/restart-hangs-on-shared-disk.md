@@ -1,16 +1,9 @@
-# While the shared disk hung, no agent or coordinator could start
+# An agent that was killed while the shared folder hung did not come back
 
-**Found by** an independent test of suspected bugs in storage and the guards.
+**Found by** a run of the earlier rounds' cases. 0.5.0 passed this one twice.
 
-**How it showed.** The `--checkpoint-dir` hung, and an agent or two followers were killed. None came back, and steps
-stopped, although a live rank had the state.
+**Cause.** Each agent looks up the folder's mark every five seconds. Behind another process's look-up, that wait ignores SIGKILL, as the kernel's stacks showed. So the agent never ended, and was not restarted.
 
-**Cause.** Three places touched the folder before the process was heard: the parser of the option, the
-coordinator's lock, and the agent's first listing.
+**Fix.** It opens the folder for reading first, and a kill ends that wait. The cost was not measured.
 
-**Fix.** The option is parsed without a look at the disk. The lock and the listing are on threads. An agent waits one
-second for its listing, and otherwise joins without it and says so, so that a recovery does not take it for empty.
-
-**Test.** `test_every_process_can_be_replaced_while_the_shared_folder_hangs`, in `tests/coordinator/test_disk_errors.py`.
-
-**Cost.** That second, while the disk hangs.
+**Test.** `tests/system/test_hung_mounts.py`, which failed before. Only FUSE was tried, and by no independent test.
