@@ -28,23 +28,17 @@ The first two sets of fixes landed together at f6679510, which passed CI. A whol
 
 With the newest libraries that pip resolved, among them torch 2.14.1, 352 tests of PyTorch, the Trainer and a silent store passed. No whole CI has run on them, and torch 2.16 is out.
 
-## Next
+## At 0.6.0
 
-- **Lost or wrong, with a fix left to try:** `new-dir-forgets-steps-in-doubt`, which has no test, `07-lone-survivor-drift-rest`, `fork-takes-own-mistake-for-a-glitch`, `logger-subclass-hears-logs-twice`, `named-functions-agree-on-the-sample`, `tar-halves-share-an-extension`,
-  `rank-read-by-library-goes-stale-rest`, the rest of `cached-path-restored-beside-another-output`, and `torch.compile` under torch 2.4.
-- **Tried, and taken back:** `cached-function-refilled-at-resume`, `hidden-skip-exports-by-subprocess` and `rebuilt-fork-of-old-job-refused`.
-- **Narrowed, with the rest argued to be past mending:** `unseen-data-lost-at-resume`, `donor-lacks-the-change`, `guarded-call-taken-for-harmless`, `skipped-loop-has-one-state`, `changed-piece-taken-for-a-fault` and `earlier-list-drops-commits`.
-- **Hangs:** `python -m tests.promises.pool --seed 2 --seconds 0 --lasting freeze_workers` committed one step in 120 s, and was not traced. Then the rest of `prepare-hangs-on-other-pools`, `late-seat-host-misses-a-stop`, and [six waits](waits.md).
-- **New refusals of correct programs:** the loss of rank 0 ends a long job whose last lines name unsaved data, even only to close it. An import of Lightning counts as reading the rank. A passing fault of several bits needs a resume, which narrows promise 72.
-- **No independent test yet:** the suspect's new `--dir`, the shifted state, the last changes to a program's own logger, and the fixes in the table above.
-- **Tests that an independent reader found weaker:** no expected failure wants a pool to go on without a keeper. `test_stalls.py` runs no real job. The late rank's stop is a request, and no longer SIGTERM. `test_wrong_states.py` compares a set. The tests of cached paths allow reads.
-  The simulator's new `lasting` lost its fault "deaf" after a seed hung, which nobody has checked.
-- **Security:** `flood-delays-start`, `stranger-takes-name-or-lock` and `harmless-data-needs-a-seal` were not tried. A stranger's folder still chooses the names of metrics, the former stores that a moved job reads,
-  and the coordinators that a command calls. An independent test also got a text through as `Random.gauss_next`.
-- **Issue 58:** `retry-beside-a-faulty-machine`, `failed-restart-fails-a-pool`, slots that do not move, and the repeats.
-- **Issue 59:** E5 and two seeds of E7 [are still eased](changed-tests.md). Then both sets of cases, upgrades, the timing of the third fixes, the slow copy's failure, CI with the newest libraries, and the release. [The verdicts](inventory-verdicts.md) on the other rows are mostly from reading.
-- **Leads that may be wrong:** a fork of a loop that draws on a palette image, or steers by `bar.n` and prints `bar.n - job.first_step`; a new rank takes rank 0's path behind `hasattr`; `hashlib`, ElementTree and SQLite in memory; `verify` exits 0 after all ledgers were lost at a finding; a slight difference in one piece may hide a large one.
-- **Leads on stops:** `row = {...}` with a timing, or equal `lil_matrix` values, refuse a shrink; a pass's forward hook and one kill exit 4; a rerun of a finished job that reads `loss` after its loop exits 1; a host said "ledger of a job that is no pool" after a wipe, once.
+The rest of this page is as of 164f008c. The known issues list what is open, and each bug's file says whether a fix was tried. Many were not.
+
+- **Independent tests of 164f008c:** about 50 clusters with nearly 900 faults lost no commit and changed no bit. 18 promises held, 40 held in part, 3 were broken, and the record does not bear on 68. Of 46 scripts, 32 were right, 4 refused and 10 silently wrong. Five releases resumed to their digests, also with kills. The tutorial ran from a wheel and a git URL at 2c3242b8.
+- **Cases:** 318 of the 327 earlier ones held at 164f008c. Six were skipped, two could not be set up, and [one failed](bugs/restart-hangs-on-shared-disk.md). Neither set ran on the final code.
+- **CI with the newest libraries** that the Makefile allows, at 12f045dc: 9,876 passed in the main stage. `test_a_table_that_is_only_read_is_not_carried` failed, and was not traced. It passes alone with the pinned ones.
+- **No independent test:** the last fixes of pools, audits, forks, older reruns and hung mounts. Those of loggers, evaluations, tars and torch 2.4 had almost none. The changed tests of stalls, the late rank, `lasting` and a fork's later step had no second reader.
+- **Costs, from single runs:** 12 steps beside 100 Polars tables of 8 MB take 4.2 s of CPU for 0.16 s, and twice the memory. Beside 200,000 XML elements, 2.2 s for 0.6 s. A logger's subclass that reads 50,000 rows adds 0.13 s to a log. Indexing 300 tars takes 5.7 s for 4.4 s. The main job was last timed at 08226ef7.
+- **Not done:** the slow copy's cause, two seeds of E7, the [six waits](waits.md), and a run on a GPU, which refused two more starts.
+- **Leads:** a logger's subclass may lose a row at a kill; optax's `MultiSteps` with an EMA failed a self-test once; a pool's last host exited 69 after staggered SIGTERMs once; 12 steps beside 50,000 nested dicts took 31 s; a timing in a dict or equal `lil_matrix` values refuse a shrink; a pass's forward hook and one kill exit 4; a finished job that reads `loss` after its loop exits 1 at a rerun.
 
 ## Independent tests
 
@@ -82,7 +76,6 @@ Five of the second fixes were taken back: a pool's rebuild, the audit of a repla
 - `test_what_a_replaced_worker_saves_does_not_pass_for_whole` no longer has a replaced rank's count mended from the others'. That mending is what overwrote a rank's own rows.
 - Four of `tests/programs` need `--trust` in a new home, and `test_ordinary_data_resumes_unasked_in_a_new_home` carries no texts. Both follow from taking only numbers, and narrow promise 122.
 - `test_a_refused_start_keeps_the_seats` launches five hosts, and no longer covers a wrong port on three.
-- The Trainer whose callback keeps `log_history` resumes on as many workers, since its shrink exits 2. That has no expected failure yet.
 
 CI then showed three fault tests to be wrong, and an independent reader agreed:
 

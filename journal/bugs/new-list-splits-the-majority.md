@@ -8,4 +8,4 @@
 
 **Open.** No fix was tried, for lack of time.
 
-**Test.** `test_two_ledgers_of_three_elect_though_one_host_has_the_new_list`, in `tests/faults/test_restarted_hosts.py`, is an expected failure.
+**It has no test.** One was written, but it gave no verdict under heavy load.
