@@ -37,6 +37,7 @@ The rest of this page is as of 164f008c. The known issues list what is open, and
 - **CI with the newest libraries** that the Makefile allows, at 12f045dc: 9,876 passed in the main stage. `test_a_table_that_is_only_read_is_not_carried` failed, and was not traced. It passes alone with the pinned ones.
 - **No independent test:** the last fixes of pools, audits, forks, older reruns and hung mounts. Those of loggers, evaluations, tars and torch 2.4 had almost none. The changed tests of stalls, the late rank, `lasting` and a fork's later step had no second reader.
 - **Costs, from single runs:** 12 steps beside 100 Polars tables of 8 MB take 4.2 s of CPU for 0.16 s, and twice the memory. Beside 200,000 XML elements, 2.2 s for 0.6 s. A logger's subclass that reads 50,000 rows adds 0.13 s to a log. Indexing 300 tars takes 5.7 s for 4.4 s. The main job was last timed at 08226ef7.
+- **Those checkers on the final source,** beside CI: 3 of 12 runs with faults failed, and were not traced. 24 of 26 upgrades passed. Two sharded ones failed at `diff`, probably since it now refuses the pieces of 0.5.0.
 - **Not done:** the slow copy's cause, two seeds of E7, the [six waits](waits.md), and a run on a GPU, which refused two more starts.
 - **Leads:** a logger's subclass may lose a row at a kill; optax's `MultiSteps` with an EMA failed a self-test once; a pool's last host exited 69 after staggered SIGTERMs once; 12 steps beside 50,000 nested dicts took 31 s; a timing in a dict or equal `lil_matrix` values refuse a shrink; a pass's forward hook and one kill exit 4; a finished job that reads `loss` after its loop exits 1 at a rerun.
 
