@@ -6,4 +6,4 @@ Open. **Found by** an independent test of carried data, in which a job exited 0 
 
 **No fix was tried.** It was found just before the release.
 
-**Test.** An expected failure in `tests/open/test_native_data.py`.
+**Test.** An expected failure in `tests/open/test_data_inside_libraries.py`.
