@@ -21,7 +21,15 @@ import pytest
 from samestep.client import Target
 from samestep.core.errors import SamestepError
 from samestep.launcher.local import reserve_port
-from samestep.state.outside import judge, modules, relative, timings
+from samestep.state.outside import (
+    former_paths,
+    judge,
+    made_texts,
+    modules,
+    older,
+    relative,
+    timings,
+)
 from samestep.state.outside.foresight import writes
 
 PATIENCE_S = 120  # Only a hang takes this long.
@@ -163,11 +171,11 @@ def _no_notes_in_the_real_home(common_folder):
 def _other_tests_are_no_part_of_a_program(request):
     """Or each program that runs in this process would have the whole suite's source read."""
 
-    def own_sources():
+    def own_sources(find=relative.own_sources):
         root = request.config.rootpath
         return {
             file: text
-            for file, text in relative.own_sources().items()
+            for file, text in find().items()
             if Path(file) == request.path or not Path(file).is_relative_to(root)
         }
 
@@ -177,7 +185,7 @@ def _other_tests_are_no_part_of_a_program(request):
 
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(modules, "own_modules", own_modules)
-        for module in timings, writes, judge:
+        for module in former_paths, judge, made_texts, older, relative, timings, writes:
             patch.setattr(module, "own_sources", own_sources)
         yield
 

@@ -12,6 +12,6 @@
 
 **Cost.** Such an upgrade needs `--recover origin`, even if that line had not yet run.
 
-**What is left.** A write under another name, such as a parameter's, or by a method with `inplace=True`, is not seen.
+**What is left.** A write by a method with `inplace=True`, or under a name that is neither a function's variable nor its parameter, is not seen.
 
 **An attempt that failed.** Without that stated version, this version's own job was refused if it stopped before its first write.

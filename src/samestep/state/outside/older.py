@@ -18,6 +18,9 @@ from samestep.state.outside.parts.tables import Table
 from samestep.state.outside.relative import nodes_of, own_sources, scopes_in, uses_results, word_of
 from samestep.state.outside.waits import Waits
 
+Calls = dict[ast.AST, list[tuple[ast.Call, ast.AST]]]  # Of each function, with their scopes.
+_MAKERS_OF_TABLES = "DataFrame", "Series", "copy", "deepcopy", "concat", "merge", "assign"
+
 
 def lacking(waits: Waits, left: Collection[str], restored: Collection[str]) -> list[str]:
     """`left` has the names in that list, and `restored` the last words of what it did save."""
@@ -46,19 +49,67 @@ def unseen(waits: Waits, census: Census) -> list[str]:
         nodes = ast.walk(scopes_in("".join(linecache.getlines(code.co_filename)))[0])
         loops = (each for each in nodes if isinstance(each, ast.For | ast.While))
         todo += (x for x in loops if x.lineno <= ((at and at.lineno) or 0) <= (x.end_lineno or 0))
-    own = [x for x in (_nodes_with("def ") if todo else ()) if type(x) is ast.FunctionDef]
-    written = set[str]()
-    for node in (x for each in todo for x in ast.walk(each)):
+    functions = [x for x in (_nodes_with("def ") if todo else ()) if type(x) is ast.FunctionDef]
+    calls: Calls = {each: [] for each in todo}
+    written: list[tuple[ast.AST, ast.AST]] = []
+    for scope, node in ((each, x) for each in todo for x in ast.walk(each)):
         match node:
             case (
                 ast.Subscript(owner, _, ast.Store())
                 | ast.Attribute(owner, _, ast.Store())
                 | ast.Call(ast.Attribute(owner, "set"))
             ):
-                written.update(map(word_of, ast.walk(owner)))
-            case ast.Call(called) if name := word_of(called):
-                todo += [each for each in own if each.name == name and each not in todo]
-    return [OLDER + listed([word]) for word in sorted(words & written)]
+                written += ((each, scope) for each in ast.walk(owner))
+            case ast.Call(called):
+                for each in (x for x in functions if x.name == word_of(called)):
+                    todo += [each] * (each not in calls)
+                    calls.setdefault(each, []).append((node, scope))
+    found, seen = set[str](), set[ast.AST]()
+    for node, scope in written:
+        origins = [] if node in seen else _origins(node, scope, calls)
+        seen.add(node)
+        if origins is None or not all(word_of(x) or _is_new(x) for x, _ in origins):
+            found.add(word_of(node))
+        written += origins or ()
+    return [OLDER + listed([word]) for word in sorted(words & found)]
+
+
+def _origins(name: ast.AST, scope: ast.AST, calls: Calls) -> list[tuple[ast.AST, ast.AST]] | None:
+    """What a function's own variable is given, and in which scopes. None if that does not show."""
+    if type(name) is not ast.Name or type(scope) is not ast.FunctionDef:
+        return None
+    nodes = list(ast.walk(scope))
+    if any(name.id in x.names for x in nodes if isinstance(x, ast.Global | ast.Nonlocal)):
+        return None
+    given = {y: x for x in nodes_of(scope) if type(x) is ast.Assign for y in x.targets}
+    names = (x for x in nodes if type(x) is ast.Name and x.id == name.id)
+    stores = [x for x in names if type(x.ctx) is ast.Store]
+    if not given.keys() >= set(stores):
+        return None
+    found: list[tuple[ast.AST, ast.AST]] = [(given[x].value, scope) for x in stores]
+    if any(given[x] in scope.body and x.lineno < name.lineno for x in stores):
+        return found
+    if not any(type(x) is ast.arg and x.arg == name.id for x in nodes):
+        return found or None
+    for call, caller in calls[scope]:
+        if (value := _passed(scope, call).get(name.id)) is None:
+            return None
+        found.append((value, caller))
+    return found
+
+
+def _is_new(value: ast.AST) -> bool:
+    if type(value) is ast.Call:
+        return word_of(value.func) in _MAKERS_OF_TABLES
+    return isinstance(value, ast.Dict | ast.List | ast.Constant)
+
+
+def _passed(
+    function: ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda, call: ast.Call
+) -> dict[str, ast.AST]:
+    names = [x.arg for x in function.args.args if x.arg not in ("self", "cls")]
+    given: dict[str, ast.AST] = dict(zip(names, call.args, strict=False))
+    return given | {each.arg or "": each.value for each in call.keywords}
 
 
 def collected(callback: Collection[CodeType], restored: Collection[str]) -> list[str]:
@@ -162,11 +213,8 @@ def _arguments(word: str) -> Iterator[ast.AST]:
         calls = [x for x in nodes if type(x) is ast.Call and word_of(x.func) == name]
         if not calls or len(calls) != sum(word_of(x) == name for x in nodes):
             yield function
-        names = [x.arg for x in function.args.args if x.arg not in ("self", "cls")]
         for call in calls:
-            given = dict(zip(names, call.args, strict=False))
-            given |= {each.arg or "": each.value for each in call.keywords}
-            if getattr(value := given.get(word, function), "id", "") != word:
+            if getattr(value := _passed(function, call).get(word, function), "id", "") != word:
                 yield value
 
 
