@@ -6,7 +6,7 @@
 
 **Cause.** These keep their data in native memory, so the search found no parts in them.
 
-**Fix.** `parts/native.py` reads them. Elements and a database's pages are saved. A changed hash is named as unsaved, since nothing can set one. So is a changed database with an open transaction, with a temporary or attached one beside it, or of over 16 MiB.
+**Fix.** `parts/native.py` reads them. Elements and a database's pages are saved. A changed hash is named as unsaved, since nothing can set one. So is a changed database with an open transaction [that may be undone](scratch-sqlite-in-memory-refused.md), with a temporary or attached one beside it, or of over 16 MiB.
 
 **Test.** `tests/state/test_native_data.py`.
 

@@ -1,9 +1,14 @@
-# scratch-sqlite-in-memory-refused
+# A scratch table in SQLite's memory refused a fork
 
-Open. **Found by** an independent test, on real processes.
+**Found by** an independent test, on real processes. No release had it.
 
-**How it shows.** A fork exits 2 if a scratch table in an SQLite database in memory is not committed. Commit it.
+**How it showed.** A step function emptied and refilled a table in `:memory:`, and never committed. A fork exited 2.
 
-**Cause,** from reading. 22605db3 names an open transaction as unsaved. It stays, since such rows used to be lost.
+**Cause.** [The fix for such databases](native-data-lost-at-resume.md) named each open transaction as unsaved.
 
-**No fix was finished, and it has no test.** It was found just before the release.
+**Fix.** The pages are saved as the connection sees them, and a restore opens a transaction again. No call shows the rows of the last commit, so that one must never be rolled back.
+It stays unsaved if the source or the schema may undo it, or if a commit has work left to do. If a rollback comes anyway, as from a failed `with`, the job exits 2 at once, which the program cannot catch.
+
+**Tests.** `test_a_restored_transaction_is_not_undone_to_other_rows`, and the cases of transactions in `tests/state/test_native_data.py`.
+
+**Cost.** Each search copies such a database of up to 16 MiB. A restored connection calls Python for each statement that it prepares. A short job used to run again from step 0, and now exits 2 if such a rollback comes before its next commit.

@@ -1,11 +1,15 @@
 """What passes leave in a library's native memory is restored, or is named as unsaved."""
 
+import re
 import sys
+import textwrap
 
 import pytest
 
+from samestep.state.outside.parts import transactions
 from tests.interface.small_jobs import result, run, write
 from tests.open.test_shrinks import AS_IF_LONG
+from tests.state.test_older_carried_data import programs_sources
 from tests.state.test_restored_data import program
 
 __all__ = ["program"]
@@ -44,6 +48,19 @@ RESTORED = {
         "ET.tostring(x.getroot())",
     ),
     "rows": (DATABASE, f"{INSERT}; x.commit()", SUM),
+    "a transaction": (DATABASE, INSERT, f"({SUM}, x.in_transaction)"),
+    "one from before the loop": (
+        f"{DATABASE}; n = 9; {INSERT}",
+        INSERT,
+        f"({SUM}, x.in_transaction)",
+    ),
+    "one in each pass": (DATABASE, f"x.commit(); {INSERT}", f"({SUM}, x.in_transaction)"),
+    "one that has ended": (
+        f"{DATABASE}; n = 9; {INSERT}",
+        f"{INSERT}; x.commit()",
+        f"({SUM}, x.in_transaction)",
+    ),
+    "a scratch table": (DATABASE, f"x.execute('delete from t'); {INSERT}", SUM),
     "a connection's setting": (
         DATABASE,
         "x.text_factory = bytes if n == 1 else x.text_factory",
@@ -57,7 +74,16 @@ NAMED = {
     "a hash": ("import hashlib; x = hashlib.sha256()", "x.update(b'a')"),
     "a hash of any length": ("import hashlib; x = hashlib.shake_128()", "x.update(b'a')"),
     "a hash of Python's own": ("import hashlib; x = hashlib.blake2b()", "x.update(b'a')"),
-    "a transaction": (DATABASE, INSERT),
+    "a transaction that may be undone": (f"{DATABASE}; undo = lambda: x.rollback()", INSERT),
+    "a savepoint": (DATABASE, f"{INSERT}; x.execute('SAVEPOINT a')"),
+    "a check that waits for the commit": (
+        f"{DATABASE}; x.execute('pragma foreign_keys = on')",
+        INSERT,
+    ),
+    "an index that waits for the commit": (
+        DATABASE.replace("table t", "virtual table t using fts5"),
+        INSERT,
+    ),
     "a temporary table": (
         DATABASE.replace("create", "create temp"),
         f"{INSERT}; x.commit()",
@@ -69,6 +95,11 @@ def require_libraries(source):
     for name in "PIL", "scipy", "polars", "openpyxl":
         if name in source:
             pytest.importorskip(name)
+
+
+@pytest.fixture(autouse=True)
+def only_the_programs_sources(monkeypatch):
+    monkeypatch.setattr(transactions, "own_sources", programs_sources)
 
 
 @pytest.fixture(params=RESTORED)
@@ -130,3 +161,25 @@ def test_a_file_or_a_read_carries_nothing(program, before, inside):
 def test_a_restored_database_equals_that_of_a_rank_that_went_on(program):
     unbroken = program.write(*RESTORED["rows"][:2]).run()
     assert program.run(unbroken, 3).carried.kept == unbroken.carried.kept != {}
+
+
+FAILS = "import contextlib\nwith contextlib.suppress(BaseException), x: 1 / 0"
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("where", ["loop", "after"])
+@pytest.mark.parametrize("commits", [False, True])
+def test_a_restored_transaction_is_not_undone_to_other_rows(shell, where, commits):
+    code = {"loop": f"{INSERT}; state['w'] += {SUM}[0][0]", "after": f"print('ROWS', {SUM})"}
+    code["loop"] = "x.commit(); " * commits + code["loop"]
+    code[where] = f"if n in (9, 11):\n{textwrap.indent(FAILS, '  ')}\n{code[where]}"
+    write(shell, before=DATABASE, **code)
+    whole = run(shell, workers=1)
+    shell.run("fork", "run", "--at", 6, "--dir", "fork")
+    forked = run(shell, workers=1, folder="fork", code=0 if commits else 2)
+    if commits:
+        assert result(forked) == result(whole)
+        assert re.findall("ROWS.*", forked.out) == re.findall("ROWS.*", whole.out) != []
+    else:
+        assert "SQLite" in forked.err
+        assert "ROWS" not in forked.out

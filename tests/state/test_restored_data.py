@@ -307,6 +307,12 @@ def test_an_iterator_goes_on_where_it_was(program, iterator):
     program.write(f"it = {iterator}", "see(next(it))").assert_resumes()
 
 
+@pytest.mark.parametrize("size", [2, 3, 7])
+def test_a_cycle_that_a_pass_has_made_goes_on_in_any_round(program, size):
+    inside = f"if n == 0: it = itertools.cycle(range({size}))\nsee(next(it))"
+    program.write("", inside).assert_resumes()
+
+
 HELD = "steps = job.steps()"
 LOOPS = {
     "enumerate": ("see(i)", "i, n in enumerate(job.steps())"),

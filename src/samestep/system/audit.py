@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterable
 from typing import Any
 
 NATIVE_WRITE = "samestep.native_write"  # With each argument of a library's writer of weights.
+REFUSAL = "samestep.refusal"  # With the reason, from a callback whose exceptions are dropped.
 Listener = Callable[[str, tuple[Any, ...]], None]
 _listeners: dict[str, list[Listener]] = {}
 

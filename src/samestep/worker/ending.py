@@ -8,6 +8,7 @@ from typing import NoReturn
 
 from samestep.core.errors import Exit, UsageError
 from samestep.core.messages.workers import Crashing, PassFailed
+from samestep.system import audit
 from samestep.worker.leaving.signals import Stopped
 from samestep.worker.self_check import StateChanged
 from samestep.worker.session import is_success, session
@@ -52,6 +53,11 @@ def go_back_a_step() -> NoReturn:
 def be_replaced(why: str) -> NoReturn:
     """Likewise, but the next worker begins at the same step."""
     _fail(Crashing(why, None))
+
+
+def hear_refusals() -> None:
+    """Each ends the job at once, since the program could catch the error that it would get."""
+    audit.listen([audit.REFUSAL], lambda _, why: _fail(_crash_report(UsageError(*why))))
 
 
 def _crash_report(error: BaseException) -> Crashing:

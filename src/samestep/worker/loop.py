@@ -38,7 +38,7 @@ from samestep.worker.body.repeat import Repeat
 from samestep.worker.body.run import BodyRun
 from samestep.worker.body.stand_in import OutOfReach, StandIn
 from samestep.worker.delivery import Callback, Deliverer
-from samestep.worker.ending import end_program, go_back_a_step
+from samestep.worker.ending import end_program, go_back_a_step, hear_refusals
 from samestep.worker.evaluation import Evaluator
 from samestep.worker.leaving.quietly import would_spoil_a_file
 from samestep.worker.prepare.preparers import Preparers
@@ -88,6 +88,7 @@ class Loop:
         state.admitted(0 if self._snapshot is not None else admit.step, admit.past)
         if snapshot is None:
             session.give_initial_state()
+        hear_refusals()
         self.self_check = SelfCheck(state)
         needs_first = self._snapshot is not None and state.values and not self._again.skips
         sees_first = not needs_first or self._show_first(session, state)

@@ -42,6 +42,7 @@ COUNTERS = enumerate, islice, zip, map  # These may count the steps of a loop th
 OTHER_WRAPPERS = {x for x in vars(itertools).values() if hasattr(x, "__next__")} - LAYOUTS.keys()
 _MOST_WRAPPED = 200  # The objects between a wrapper and the loop, with all that they hold.
 _SIZED = {RANGE, repeat, *SHRINKING, *INDEXED}
+_NEW_CYCLE = cycle([0])
 TAKEN = "(taken)"
 
 
@@ -136,14 +137,21 @@ class Wrapper(Kind):
             sources = (x for key, x in found.items() if " " in key and key in own)
             own |= {} if all(map(_has_a_place, sources)) else {FIXED: UNREADABLE}
         if numbers := [field(value, at).number for at, x in enumerate(layout) if x == "n"]:
-            own[PLACE] = tuple(numbers)
+            own[PLACE] = (max(numbers[0], 0),) if type(value) is cycle else tuple(numbers)
         return parts
 
     def put(self, value: Any, key: str, item: Any) -> None:
-        layout = LAYOUTS[type(value)]
         if key == PLACE:
             self._move(value, item)
-            return
+        else:
+            self._set(value, key, item)
+        if type(value) is cycle:
+            # Python 3.14 takes from the source if, and only if, the index is that of a new cycle.
+            index, has_source = field(value, 2), field(value, 0).held is not ABSENT
+            index.number = field(_NEW_CYCLE, 2).number if has_source else max(index.number, 0)
+
+    def _set(self, value: Any, key: str, item: Any) -> None:
+        layout = LAYOUTS[type(value)]
         if key == TAKEN:
             if type(value) is not zip or any(each is ABSENT for each in item):
                 raise CannotSave

@@ -11,6 +11,7 @@ import numpy as np
 
 from samestep.core.entries import digest_of
 from samestep.state.outside.kinds import living
+from samestep.state.outside.parts import transactions
 from samestep.state.outside.parts.base import CONTENT, FIXED, Elements, Items, Kind, Parts
 from samestep.state.outside.saved import Saved
 
@@ -18,6 +19,8 @@ _HASHES = "_hashlib", "_blake2", "_md5", "_sha1", "_sha2", "_sha256", "_sha512",
 _OF_ELEMENT = "tag", "attrib", "text", "tail"
 _LARGEST_COPY = 16 << 20  # Each search copies it.
 _COUNTERS = 24, 40, 92  # Where a database's header counts writes, which a restore adds to.
+_IS_OPEN = 24  # A copy has no use for that byte, so it says whether a transaction is open.
+_WRITES = "(writes)"
 
 
 def kind_for(kind: type) -> Kind | None:
@@ -142,15 +145,26 @@ class Database(Native):
             if files[0]:
                 return Parts()
             [[pages]], [[page]] = _pragma(value, "page_count"), _pragma(value, "page_size")
-            if value.in_transaction or files[1:] or not 0 < pages * page <= _LARGEST_COPY:
+            is_open = value.in_transaction
+            fits = not files[1:] and 0 < pages * page <= _LARGEST_COPY
+            if not fits or (is_open and not transactions.can_go_on(value)):
                 return Parts({FIXED: (value.total_changes, pages)})
             content = np.frombuffer(value.serialize(), np.uint8).copy()
             for at in _COUNTERS:
                 content[at : at + 4] = 0
-            return Parts({CONTENT: Elements(content)})
+            content[_IS_OPEN] = is_open
+            # Equal pages may be those of a later transaction.
+            writes = {_WRITES: value.total_changes} if is_open else {}
+            return Parts({CONTENT: Elements(content), **writes}, quiet=[_WRITES])
         return Parts()
 
     def put(self, value: Any, key: str, item: Any) -> None:
+        if key == CONTENT:
+            self._fill(value, item)
+        if value.in_transaction or (key == CONTENT and item[_IS_OPEN]):
+            transactions.reopen(value)
+
+    def _fill(self, value: Any, item: Any) -> None:
         sqlite = sys.modules["sqlite3"]
         for cursor in living(lambda kind: sqlite.Cursor in kind.__mro__):
             with suppress(sqlite.ProgrammingError):  # It may be closed.
@@ -166,5 +180,4 @@ READ_IN_PART = Database, Distribution, Sheet, Workbook  # They have settings too
 
 
 def _pragma(connection: Any, name: str) -> list[Any]:
-    """A cursor that is made so lacks the connection's `row_factory`."""
-    return list(sys.modules["sqlite3"].Cursor(connection).execute(f"pragma {name}"))
+    return transactions.rows_of(connection, f"pragma {name}")
