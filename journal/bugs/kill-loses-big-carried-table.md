@@ -7,4 +7,10 @@ Its counts held 26 of 40 steps, with exit 0.
 
 **Cause.** Samples missed those places, and foresight does not follow a write through a parameter or a result. So no rank was a keeper. The donor compared in full only what its step function reaches.
 
-A fix was built and passed the case, but was not tested in full before the release, and is not in it. It saved an array that lies within another as a view, and had a donor compare all its data before it gave its state.
+**Fix.** The donor compares all of its data in full. If that shows a change that it has not told of, the job goes back, as it does for a small value.
+
+**Cost.** Each copy of the state costs the donor one reading of the program's data, as a checkpoint does. That was not timed.
+
+**Not covered.** Such a change that the donor has not made too is [another bug](donor-lacks-the-change.md).
+
+**Test.** `tests/interface/test_carried_arrays.py`.

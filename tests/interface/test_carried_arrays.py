@@ -7,7 +7,6 @@ from tests.interface.small_jobs import run, write
 pytestmark = pytest.mark.slow
 
 
-@pytest.mark.xfail(strict=True, reason="view-of-carried-array-detached")
 def test_a_view_still_writes_to_an_array_that_a_pass_has_made(shell):
     loop = "if n == 0: blocks.append(np.zeros((2, 12), int)); row = blocks[-1][1]\nrow[n] = n"
     write(shell, before="blocks = []", loop=loop, after="print(blocks[0][1].tolist())")
@@ -15,7 +14,6 @@ def test_a_view_still_writes_to_an_array_that_a_pass_has_made(shell):
     assert f"[rank 0] {[*range(12)]}" in run(shell).out
 
 
-@pytest.mark.xfail(strict=True, reason="kill-loses-big-carried-table")
 @pytest.mark.parametrize("table", ["np.zeros((200_000, 1), int)", "[[0] for _ in range(20_000)]"])
 def test_a_change_that_no_sample_shows_outlasts_a_kill(shell, table):
     before = f"table = {table}; pick = lambda rows: rows[7013]"

@@ -80,6 +80,22 @@ KEPT = {
         "  def load_state_dict(self, saved): pass\nt = state['t'] = T(); t.state = []",
         "t.state.append(n); see(t.state)",
     ),
+    **{
+        f"the view {view} of a new {made}": (
+            made.partition(".")[0],
+            f"import {made.partition('.')[0]}; x = []",
+            f"if n % 8 == 0: x.append({made}); a = x[-1]{view}\n"
+            "a[n % 2] += n; see(x[-1].tolist(), a.tolist())",
+        )
+        for made, view in [
+            ("numpy.zeros((2, 3))", "[1]"),
+            ("numpy.zeros(6).reshape(2, 3)", "[::-1, 1]"),
+            ("numpy.zeros((2, 3), order='F')", ".T"),
+            ("torch.zeros(2, 3)", "[:, 1]"),
+            ("torch.zeros(2, 3)", ".detach()"),
+            ("torch.zeros(2, 3)", ".numpy()[1]"),
+        ]
+    },
     "a comprehension's namesake": ("numpy", "k = 0", "[k for k in 'ab']; k += 1; see(k)"),
     "read only by a handler": (
         "numpy",

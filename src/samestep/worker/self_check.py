@@ -154,10 +154,12 @@ class SelfCheck:
     def copy_lacks_data(self) -> bool:
         """Whether a copy of this worker would lack data that the leader may not know it to need.
 
-        It looks now, since the last pass may have begun that.
+        It looks now, since the last pass may have begun that. And it compares all data in full,
+        since the samples may have missed every change so far.
         """
-        carried = self._carried
-        return carried is not None and (carried.is_read() or not self._told >= carried.kept.keys())
+        if (carried := self._carried) is None:
+            return False
+        return carried.is_read(compares_all=True) or not self._told >= carried.kept.keys()
 
     @property
     def handed_over(self) -> tuple[str, ...]:

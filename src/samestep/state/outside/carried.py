@@ -13,7 +13,7 @@ import time
 import weakref
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
-from functools import cached_property
+from functools import cached_property, partial
 from types import ModuleType
 from typing import Any
 
@@ -198,9 +198,9 @@ class Carried:
             self._links.find(find_roots(self._relative, self._held)[0], Saved(self._values))
         )
 
-    def is_read(self) -> bool:
+    def is_read(self, *, compares_all: bool = False) -> bool:
         """Whether the step function can reach data that a pass has changed, as things stand."""
-        self._search(whole=False, in_full=self._reads())
+        self._search(whole=False, in_full=self._reads(), compares_all=compares_all)
         return READ in self.names
 
     def foreseen(self, rank: int, size: int) -> set[str]:
@@ -247,14 +247,20 @@ class Carried:
             )
         return data
 
-    def _search(self, *, whole: bool, in_full: Reads | None = None) -> tuple[Search, set[str]]:
+    def _search(
+        self, *, whole: bool, in_full: Reads | None = None, compares_all: bool = False
+    ) -> tuple[Search, set[str]]:
         roots, covered = find_roots(self._relative, self._held)
         saved = Saved(self._values)
         sampler = Sampler(saved)
         uses = self._judge.uses_results
-        search = Search(self._census, sampler, self._modules, whole=whole, uses_results=uses)
+        new = partial(Search, self._census, sampler, self._modules, whole=whole, uses_results=uses)
+        search = new(compares_all=compares_all)
         with self._lock:
             search.run(roots, covered, in_full)
+            if whole and (hosts := search.hosts()):
+                search = new(hosts=hosts)
+                search.run(roots, covered)
         self._judge.exempt(search, lambda name: self._timings.has_number(name))
         self._effects.look(search, stack_of(roots), has_run=self._of_passes is None)
         links = {each.label: each for each in self._links.find(roots, saved)}

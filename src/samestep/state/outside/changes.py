@@ -44,6 +44,7 @@ from samestep.state.outside.plain import Node
 from samestep.state.outside.roots import Root
 from samestep.state.outside.samples import Sampler
 from samestep.state.outside.titles import Title
+from samestep.state.outside.views import Hosts, hosts_among
 
 _ARRAYS = containers.Array, containers.Tensor
 
@@ -115,6 +116,8 @@ class Search:
         *,
         whole: bool,
         uses_results: Callable[[], bool],
+        compares_all: bool = False,
+        hosts: Hosts | None = None,
     ) -> None:
         self.changes: list[Change] = []
         self.owners: dict[Path, tuple[Any, Kind | None]] = {}  # Those of the changes.
@@ -126,7 +129,8 @@ class Search:
         self._census, self._sampler, self._saved = census, sampler, sampler.saved
         self._whole, self._uses_results, self._bulk = whole, uses_results, BulkItems(self._saved)
         self._new_encoder = partial(Encoder, sampler, modules, census, whole=whole)
-        self._encoder = self._new_encoder(in_bulk=self._bulk.path_of)
+        self._encoder = self._new_encoder(in_bulk=self._bulk.path_of, hosts=hosts)
+        self._compares_all = whole or compares_all
         self._bases = Bases(census)
         self._changed: deque[tuple[Visit, Parts, dict[str, Any]]] = deque()
         self._todo: deque[Visit] = deque()
@@ -147,6 +151,10 @@ class Search:
                 *self._changed.popleft()
             )
         self._census.forget_all_but(self._reached)
+
+    def hosts(self) -> Hosts:
+        """The views that it has saved as copies. A search that is given them keeps them views."""
+        return hosts_among(self._encoder.copied)
 
     def _reach(self, title: Title, key: str, steps: tuple[int, ...], value: Any) -> Path | None:
         """The path of a value that the census has. That value is then searched too."""
@@ -212,7 +220,7 @@ class Search:
             is_read = self._read is not None and (
                 is_held(known.path) or any(each in self._read.objects for each in owners)
             )
-            in_full = self._whole or is_read or (type(item) is Cells and item.are_few)
+            in_full = self._compares_all or is_read or (type(item) is Cells and item.are_few)
             differs = in_full and patiently(digest) != mark.digest
             if self._whole and not differs and (type(item) is Items or is_a(item, tuple)):
                 self._bulk.add((*known.path, key), item, inside)

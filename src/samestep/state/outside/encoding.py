@@ -41,6 +41,7 @@ from samestep.state.outside.parts.tables import Cells, parts_of_table
 from samestep.state.outside.plain import AS_THEY_ARE, NOT_PLAIN, Node, dtype_node, plain_node
 from samestep.state.outside.recipes import STEP, recipe_of
 from samestep.state.outside.samples import Sampler
+from samestep.state.outside.views import Hosts
 from samestep.state.tensors import imported_torch
 
 NATIVE_BASES: tuple[Any, ...] = defaultdict, *BASES, SimpleNamespace, object
@@ -80,6 +81,12 @@ def is_resource(value: Any) -> bool:
     return is_ours(value) or is_a(value, NO_DATA) or type(value).__module__ == "logging"
 
 
+def _is_bare(tensor: Any) -> bool:
+    """Whether it is nothing but its elements, as a restored view is."""
+    is_trained = tensor.is_leaf and tensor.requires_grad
+    return type(tensor) is imported_torch().Tensor and not (is_trained or attributes_of(tensor))
+
+
 class Encoder:
     """Unless it is `whole`, it only tries a sample of each value, and its nodes are of no use.
 
@@ -97,25 +104,28 @@ class Encoder:
         in_bulk: Callable[[Any], Path | None] = lambda _: None,
         is_for_digest: bool = False,
         timed_keys: Collection[str] = (),
+        hosts: Hosts | None = None,
     ) -> None:
         """A digest may leave out the floats that dicts have under the `timed_keys`."""
         assert is_for_digest or not timed_keys
         self._timed_keys = timed_keys
         self._census, self._in_bulk, self._is_for_digest = census, in_bulk, is_for_digest
         self._sampler, self._saved, self._modules = sampler, sampler.saved, modules
-        self._whole = whole
+        self._whole, self._hosts = whole, hosts or {}
+        self.copied: list[tuple[Any, Any]] = []  # The arrays written out. See `hosts_among`.
         self._cells: dict[int, str | None] = {}  # Of the function at hand. See `running_cells`.
         self._written: dict[int, tuple[Node, Any]] = {}  # It holds the values, so no id is reused.
 
     def encode(self, value: Any, label: str, path_of: Callable[[Any], Path | None]) -> Node:
         """Raises `CannotSave`. Other nodes refer to the values in this one by `label`."""
         self._label, self._path_of, self._before = label, path_of, len(self._written)
-        self._tries = 1000
+        self._tries, copied = 1000, len(self.copied)
         try:
             return self._node(value)
         except Exception as error:  # The program's objects may be in any condition.
             while len(self._written) > self._before:
                 self._written.popitem()
+            del self.copied[copied:]
             raise CannotSave from error
         finally:
             del self._path_of  # A cycle would keep the program's values.
@@ -303,6 +313,7 @@ class Encoder:
             place = str(value.filename), value.dtype, "r", value.offset, value.shape, order
             return ["mapped", self._node(place)]
         content = self._elements(array)
+        self.copied.append((value, array))
         axes = sorted(range(array.ndim), key=lambda axis: -abs(array.strides[axis]))
         if not is_tensor:
             return ["array", content, axes]
@@ -328,6 +339,9 @@ class Encoder:
             if not is_a(whole, np.ndarray):
                 return None
             node = self._node(base)
+        elif id(value) in self._hosts and (not is_tensor or _is_bare(value)):
+            host, _ = self._hosts[id(value)]
+            node, whole = self._node(host), self._sampler.readable(host)
         else:
             return None
         offset = array.ctypes.data - byte_bounds(whole)[0]
