@@ -12,4 +12,4 @@
 
 **Cost.** Those digests, and in such a program a copy at each step. Neither was timed.
 
-**Left.** A shift that begins later, or a copy made in the donor's first step, still ends as before.
+**Left.** A shift that begins later, or a copy made in the donor's first step, still ends as before. No fix for that has been tried. It has an expected failure in `tests/open/test_later_shifts.py`.
