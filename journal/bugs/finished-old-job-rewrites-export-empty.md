@@ -8,4 +8,4 @@
 
 **Cost.** That rerun needs `--recover origin`.
 
-**Test.** `tests/postmortem/test_reruns_of_older_data.py`, which failed before. The fix has had no independent test.
+**Test.** `tests/postmortem/test_reruns_of_older_data.py`, which failed before. The script that first showed it now exits 2, and keeps its 20 rows. The fix has had no independent test.

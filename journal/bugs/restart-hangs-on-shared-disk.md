@@ -6,4 +6,4 @@
 
 **Fix.** It opens the folder for reading first, and a kill ends that wait. The cost was not measured.
 
-**Test.** `tests/system/test_hung_mounts.py`, which failed before. Only FUSE was tried, and by no independent test.
+**Test.** `tests/system/test_hung_mounts.py`, which failed before. The case holds again. Only FUSE was tried, and by no independent test.
