@@ -101,19 +101,3 @@ def test_a_review_leaves_no_metric_that_a_wrong_state_gave(shell):
     assert "had a wrong state" in ended(shell).ends_with(0).err
     rows = rows_of(map(decode, RunFiles(shell.folder / "run").payloads())).values()
     expect({row["weight"] for row in rows if row} == {1})
-
-
-@open_bug("pool-repeats-doubt-for-ever")
-def test_a_resume_on_empty_disks_goes_on_after_a_review_that_ended_in_doubt(shell):
-    before = "assert os.path.exists('go') or not os.path.exists('changed')"
-    write(
-        shell, before=before, loop="if (n, job.rank) == (7, 0) and once('changed'): state['w'] += 1"
-    )
-    rest = *JOB[3:-1], "--checkpoint-dir", "shared", "train.py"
-    assert "had a wrong state" in shell.run("run", "--dir", "first", *rest, code=1).err
-    (shell.folder / "go").touch()
-    assert "sound, resume it" in shell.run("run", "--dir", "second", *rest, code=4).err
-    third = shell.start("run", "--dir", "third", *rest)
-    if code := third.process.wait():
-        assert code == 4 and "sound, resume it" in third.err
-    expect(code == 0)

@@ -43,6 +43,11 @@ _BRIEF_S = 5.0  # For a halt that promises nothing of the folder, or is an earli
 _PAGE_ENTRIES = 512  # Few enough that commits and heartbeats pass between two pages.
 
 
+def is_lasting(halt: Halt) -> bool:
+    """Whether the folder needs it. An acquittal ends a review, which would be owed again."""
+    return halt.code in GOOD or halt.acquits
+
+
 class SharedFolder:
     """What every coordinator knows of the folder, whether or not it leads."""
 
@@ -104,7 +109,7 @@ class SharedFolder:
             self.last_run, self.before_folder = history.runs.entry, self._before_view_folder
         self._has_progressed &= not isinstance(entry, TakeUp)
         self._has_progressed |= isinstance(entry, PROGRESS)
-        if self._has_progressed or (isinstance(entry, Halt) and entry.code in GOOD):
+        if self._has_progressed or (isinstance(entry, Halt) and is_lasting(entry)):
             self.wanted = index + 1
             self.idle_tokens.clear()
         self._has_progressed &= not isinstance(entry, Halt)

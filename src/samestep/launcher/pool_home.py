@@ -8,7 +8,7 @@ import shutil
 from contextlib import suppress
 from functools import reduce
 
-from samestep.coordinator.shared_history import GOOD, PROGRESS
+from samestep.coordinator.shared_history import PROGRESS, is_lasting
 from samestep.core import entries
 from samestep.core.errors import DataError, UsageError, trying_to
 from samestep.core.messages.status import HaltInfo
@@ -92,7 +92,7 @@ class PoolHome(RunFolder):
         *rest, halt = map(entries.decode, own[saved:]) if own[saved:] else [None]
         if not (isinstance(halt, entries.Halt) and halt.time.hex() == halted_at):
             return
-        is_kept = halt.by_command or halt.code in GOOD or any(isinstance(x, PROGRESS) for x in rest)
+        is_kept = halt.by_command or is_lasting(halt) or any(isinstance(x, PROGRESS) for x in rest)
         if is_kept and continues(own, archive):
             archive.write(Segment(saved, len(own), reduce(extended, own, 0)), own[saved:])
 
