@@ -23,7 +23,7 @@ from msgspec.structs import replace
 
 from samestep.coordinator.status import recorded
 from samestep.core.entries import Run
-from samestep.core.errors import DataError, JobFailed, Unavailable, UsageError
+from samestep.core.errors import JobFailed, Unavailable, UsageError
 from samestep.core.launches import Launch
 from samestep.core.messages.agents import Accepted, Drain, ResizeRequest, RunRequest, StopRequest
 from samestep.core.messages.seats import ReplaceRequest, Replacing, Summons
@@ -37,7 +37,7 @@ from samestep.core.messages.status import (
 )
 from samestep.core.os_text import as_given
 from samestep.core.seats import Seats
-from samestep.protocol.leader.copies import uncopied
+from samestep.protocol.leavers import Leavers
 from samestep.storage.claims import FolderClaim
 from samestep.storage.pool_sets import last_halt, latest, take_back_resume
 from samestep.storage.run_files import RunFiles
@@ -386,24 +386,20 @@ class Target:
         """Gives notice to the agents at an address or host, and returns once they have left.
 
         It returns False if the job has no such agent. It raises `DataError` if one has left with
-        the last copy of a checkpoint.
+        the last copy of a checkpoint, and `Unavailable` if one fell silent with no notice.
         """
         self._refuse_copy()
         end, order = time.monotonic() + within_s, Drain(machine, within_s)
         may_lose = self.folder is not None and not self.folder.shared()
         with (self._by_addresses(timeout_s) if may_lose else self).connected() as target:
             status = target.status(timeout_s)
-            named = {each.id: each.home for each in status.agents if order.names(each.address)}
-            last_copies = status.last_copies
-            while not status.over and (left := [x for x in status.agents if x.id in named]):
-                for agent in (each for each in left if not each.leaving):
+            leavers = Leavers(order, status, time.monotonic(), patience_s=timeout_s)
+            while (untold := leavers.review(status, time.monotonic())) is not None:
+                for agent in untold:
                     target.request(Drain(agent.address, end - time.monotonic()), timeout_s)
                 time.sleep(0.1)
                 status = target.status(timeout_s)
-                last_copies |= status.last_copies  # A new leader does not know those who have left.
-        if lost := [uncopied(last_copies[x], named[x]) for x in named if last_copies.get(x)]:
-            raise DataError("; ".join(lost))
-        return bool(named)
+        return bool(leavers.named)
 
     def _that_hears_the_end(self, timeout_s: float) -> "Target":
         """A host that has lost its seat will have no record of the halt to read.

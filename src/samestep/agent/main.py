@@ -175,7 +175,7 @@ class Agent:
         self.network.connect(member, me, partial(self._completed, crew))
         self._loop.add_signal_handler(signal.SIGTERM, member.take_notice, NOTICE_S)
         self._notice.give(me.id)  # From now on its launcher may pass SIGTERM on.
-        drain.listen(folder, self._loop, member.heartbeats.drain)
+        drain.listen(folder, self._hear_drain)
         self._loop.add_signal_handler(signal.SIGINT, self.leave, ExitOrder(Exit.INTERRUPTED, ""))
         exit_order, led_at = ExitOrder(Exit.INTERRUPTED, ""), self.now()
         try:
@@ -241,6 +241,11 @@ class Agent:
                 log.warning("the checkpoint folder does not answer, so this agent exits without it")
                 return
 
+    def _hear_drain(self, within_s: float) -> None:
+        """Called on another thread."""
+        self._notice.of_drain()
+        self._loop.call_soon_threadsafe(self._member.heartbeats.drain, within_s)
+
     def _hurry(self) -> None:
         self._hurries = True
         self.workers.interrupt()
@@ -268,6 +273,8 @@ class Agent:
             self._exit_order.set_result(exit_order)
 
     def _completed(self, crew: int, heartbeat: Heartbeat) -> Heartbeat:
+        if self._member.heartbeats.is_drained:
+            self._notice.of_drain()
         process = Process(
             crew=crew,
             pid=os.getpid(),

@@ -131,6 +131,6 @@ def drain(
             raise UsageError(f"the job has no agent at {machine}. `status --json` lists them")
     elif folder is None or coordinators is not None:
         raise UsageError("name the machine with its own --dir, or with --machine")
-    elif not drain_folder(folder, within):
+    elif not drain_folder(folder, within, timeout):
         raise UsageError(f"no agent is running in {folder}")
     print("the machine has left the job")

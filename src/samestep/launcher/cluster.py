@@ -350,6 +350,12 @@ class OneMachine(Supervisor):
         if may_go:
             self.finish(RunResult(Exit.STOPPED, DEPARTURE))
 
+    def restart(self, service: Service, code: int) -> None:
+        if not service.is_drained:
+            return super().restart(service, code)
+        log.warning("%s has ended during its drain, and is not started again", service)
+        service.is_dismissed, service.unexplained, self.is_going = True, 0, True
+
     def turned_away(self, agent: Service) -> None:
         if self.commands.coordinators:
             log.warning("this host runs no workers, and stays for its coordinator")

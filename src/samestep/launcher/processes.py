@@ -32,6 +32,7 @@ class Processes:
         # restarted agent runs the same program, even if the files have since been edited.
         self._source_log = sources.inherited_log()
         self.on_notice: Callable[[int], None] = lambda pid: None
+        self.on_drain: Callable[[int], None] = lambda pid: None
         self.agent_ids: dict[int, int] = {}  # By pid, as each agent has told its own.
         self._notices = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         asyncio.get_running_loop().add_reader(self._notices[0], self._hear)
@@ -84,7 +85,9 @@ class Processes:
 
     def _hear(self) -> None:
         for pid, own_id in notice.read_notices(self._notices[0]):
-            if own_id:
+            if own_id == notice.DRAIN:
+                self.on_drain(pid)
+            elif own_id:
                 self.agent_ids[pid] = own_id
             else:
                 self.on_notice(pid)
@@ -93,6 +96,7 @@ class Processes:
         with suppress(ChildProcessError):
             while (found := os.waitpid(-1, os.WNOHANG))[0]:
                 if on_exit := self._children.pop(found[0], None):
+                    self._hear()  # Its last words come first.
                     on_exit(os.waitstatus_to_exitcode(found[1]))
 
 

@@ -97,6 +97,7 @@ class Service:
     is_dismissed: bool = False  # Whether a resize has sent it away, or it has lost its seat.
     has_stopped: bool = False  # Whether it has ever left on a request to stop, as a spare does.
     has_notice: bool = False  # Whether its present process has been passed a SIGTERM.
+    is_drained: bool = False  # Whether its present process has heard from `samestep drain`.
     has_spoken: bool = False  # Whether it last exited by itself, and so has printed why.
     noticed_at: float = -inf  # When it last said that it is ending.
 
@@ -255,6 +256,10 @@ class Supervisor(ABC):
             if agent.pid == pid:
                 agent.noticed_at = self._now()
 
+    def _hear_drain(self, pid: int) -> None:
+        for agent in self.agents.values():
+            agent.is_drained |= agent.pid == pid
+
     async def _supervise(self, blanks: list[Blank]) -> RunResult:
         loop = asyncio.get_running_loop()
         loop.add_signal_handler(signal.SIGTERM, self._stop)
@@ -266,6 +271,7 @@ class Supervisor(ABC):
             ) as self._processes,
         ):
             self._processes.on_notice = self._hear_notice
+            self._processes.on_drain = self._hear_drain
             for service in self._coordinators:
                 self._start(service)
             crowd = 1 if self._coordinators else self.commands.machines
@@ -418,7 +424,7 @@ class Supervisor(ABC):
             on_exit = partial(self._exited, service)
             service.pid = self._processes.start(command(service.number), on_exit)
             service.started, service.agent_id, service.noticed_at = time.monotonic(), None, -inf
-            service.has_notice = False
+            service.has_notice = service.is_drained = False
 
     def _exited(self, service: Service, code: int) -> None:
         service.pid, service.has_spoken = None, code >= 0

@@ -99,7 +99,7 @@ class Copies:
     def see_off(self, agent: int, *, others_may_come: bool) -> None:
         """Call as an agent with notice is sent away."""
         if self._is_needless:
-            return
+            return self._note(agent, ())
         self._tell(agent, steps := self._last_copies(others_may_come=others_may_come)[agent])
         if steps:
             self._port.warn(uncopied(steps, self._roster.heartbeats[agent].machine.home))
@@ -146,10 +146,13 @@ class Copies:
         }
 
     def _tell(self, agent: int, steps: tuple[int, ...]) -> None:
+        self._note(agent, steps)
+        self._port.send(agent, LastCopies(steps))
+
+    def _note(self, agent: int, steps: tuple[int, ...]) -> None:
         self.last[agent] = steps
         for gone in [x for x in self.last if x not in self._roster.notices][:-_MOST_GONE]:
             del self.last[gone]
-        self._port.send(agent, LastCopies(steps))
 
     @property
     def _is_needless(self) -> bool:
