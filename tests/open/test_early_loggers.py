@@ -24,3 +24,15 @@ def test_a_callback_finds_the_loggers_run_when_training_begins(shell):
     program = program.replace("max_steps", "report_to='wandb', max_steps")
     (shell.folder / "train.py").write_text(program)
     expect(callbacks.kept(callbacks.run(shell)) == "True")
+
+
+@open_bug("own-loggers-control-splits-ranks")
+def test_a_logger_can_stop_a_job_of_two_workers(shell):
+    pytest.importorskip("tensorboard")
+    value = "setattr(control, 'should_training_stop', state.global_step == 4)"
+    callback = callbacks.PROBES.format(library="TensorBoard", keep="pass", value=value)
+    (shell.folder / "train.py").write_text(callbacks.PROGRAM.format(callback=callback, seed=0))
+    job = shell.start("run", "--coordinators", 1, "--workers", 2, "--dir", "run", "train.py")
+    if code := job.process.wait():
+        assert code == 2 and "changes `control`" in job.err
+    expect(code == 0)

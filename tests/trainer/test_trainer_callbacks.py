@@ -268,6 +268,65 @@ def test_a_subclass_leaves_no_gap_in_its_loggers_rows(shell, line, first):
     assert json.loads(kept(run(shell))) == list(range(first, first + 12))
 
 
+PROBES = """
+outside = {{"step": 0}}
+
+class Average(transformers.integrations.{library}Callback):
+    def on_init_end(self, args, *_, **__):
+        args.logging_steps = 1
+
+    def on_step_end(self, args, state, *_, **__):
+        {keep}
+
+    def on_log(self, args, state, control, logs, model=None, **context):
+        super().on_log(args, state, control, logs=logs, model=model, **context)
+        if "loss" in logs:
+            print("row", state.global_step, {value}, flush=True)
+"""
+
+
+def rows(*commands):
+    return {row for each in commands for row in re.findall(r"row (\d+) (.*)", each.out)}
+
+
+@pytest.mark.parametrize(
+    ("keep", "value"),
+    [
+        ("pass", "model.weight.tolist()"),
+        ("pass", "context['lr_scheduler'].last_epoch"),
+        ("pass", "len(state.log_history)"),
+        ("outside['step'] = state.global_step", "outside['step']"),
+    ],
+)
+def test_an_earlier_row_gets_no_value_of_today(shell, keep, value):
+    pytest.importorskip("wandb")
+    shell.environment["WANDB_MODE"] = "offline"
+    callback = PROBES.format(library="Wandb", keep=keep, value=value)
+    (shell.folder / "train.py").write_text(PROGRAM.format(callback=callback, seed=0))
+    heard = rows(run(shell, "--until", 7, code=75), run(shell))
+    assert sorted(int(step) for step, _ in heard) == list(range(1, 13))
+
+
+@pytest.mark.parametrize("value", ["logs['loss']", "model.weight.tolist()"])
+def test_a_kill_of_rank_0_leaves_no_gap_in_a_subclass_of_tensorboards_logger(shell, value):
+    pytest.importorskip("tensorboard")
+    callback = PROBES.format(library="TensorBoard", keep="pass", value=value)
+    (shell.folder / "train.py").write_text(PROGRAM.format(callback=callback, seed=0))
+    (shell.folder / "kill").touch()
+    heard = rows(run(shell, "--workers", 3))
+    assert not (shell.folder / "kill").exists()
+    assert sorted(int(step) for step, _ in heard) == list(range(1, 13))
+
+
+def test_a_logger_that_steers_only_rank_0_is_named(shell):
+    pytest.importorskip("tensorboard")
+    value = "setattr(control, 'should_training_stop', state.global_step == 4)"
+    callback = PROBES.format(library="TensorBoard", keep="pass", value=value)
+    (shell.folder / "train.py").write_text(PROGRAM.format(callback=callback, seed=0))
+    assert len(rows(run(shell, folder="alone"))) == 4
+    assert "Average.on_log changes `control`" in run(shell, "--workers", 2, code=2).err
+
+
 ADALORA = """
 import peft, tokenizers, torch, transformers
 from samestep.transformers import TrainerMixin

@@ -19,7 +19,7 @@ from samestep.core.entries import MAX_METRICS
 from samestep.state.outside.kinds import is_own_code
 from samestep.torch.sums import GRAD_NORM, LOSS
 from samestep.transformers.history import History
-from samestep.transformers.own_loggers import Hearer, has_own_on_log, hearer, hearers_of_old_logs
+from samestep.transformers.own_loggers import Hearer, OwnLogger, has_own_on_log
 from samestep.worker.job import Job
 from samestep.worker.step import Step
 
@@ -35,7 +35,7 @@ class Reporters:
         self._trainer, self._handler, self._history = trainer, trainer.callback_handler, history
         callbacks = self._handler.callbacks
         self._loggers = list(filter(is_logger, callbacks))
-        self._own = list(filter(has_own_on_log, self._loggers))
+        self._own = list(map(OwnLogger, filter(has_own_on_log, self._loggers)))
         self._stock = [each for each in self._loggers if not has_own_on_log(each)]
         self._bars = [each for each in callbacks if isinstance(each, ProgressCallback)]
         self._job: Job | None = None
@@ -78,7 +78,9 @@ class Reporters:
         rest = logs if self.step is None else _record(logs, self.step.metrics)
         if rest:
             self._tell(self._stock, "on_log", *arguments, logs=rest, **context)
-        self._call(list(map(hearer, self._own)), *arguments, logs=dict(logs), **context)
+        size = self._job.world_size if self._job else 1
+        own: list[Hearer] = [partial(each.hear_in_pass, size) for each in self._own]
+        self._call(own, *arguments, logs=dict(logs), **context)
 
     def begin_pass(self, step: Step) -> None:
         self.step = step
@@ -93,14 +95,15 @@ class Reporters:
     def _catch_up_own(self, last: int) -> None:
         had_all, self._own_have_all = self._own_have_all, self._trainer.state.is_world_process_zero
         if self._own_have_all and not had_all:
-            hearers = [x for each in _may_lack(self._own, last) for x in hearers_of_old_logs(each)]
-            self._send_history(hearers, 0, last)
+            # One that has no mark may have lost a pass with its process.
+            own = (x for x in self._own if not x.is_marked or _may_lack(x.logger, last))
+            self._send_history([x for each in own for x in each.hearers_of_old_logs()], 0, last)
 
     def _send_again(self, last: int) -> None:
         """Sends the logs up to that `global_step` which this process has not sent."""
         first, self._sent = self._sent + 1, max(last, self._sent)
         if first <= last:
-            self._send_history([x.on_log for x in _may_lack(self._stock, last)], first, last)
+            self._send_history([x.on_log for x in self._stock if _may_lack(x, last)], first, last)
 
     def _send_history(self, hearers: list[Hearer], first: int, last: int) -> None:
         for entry in self._history.with_timings(self._trainer.state.log_history) if hearers else ():
@@ -148,9 +151,9 @@ def is_logger(callback: Any) -> bool:
     return any(base.__module__.startswith("transformers.integrations") for base in bases)
 
 
-def _may_lack(loggers: list[Any], last: int) -> list[Any]:
+def _may_lack(logger: Any, last: int) -> bool:
     """TensorBoard's callback flushes each row. But it has heard none from before step 0."""
-    return [each for each in loggers if not (last and isinstance(each, TensorBoardCallback))]
+    return not (last and isinstance(logger, TensorBoardCallback))
 
 
 def _name_run(callback: Any, args: Any, job: str) -> None:
