@@ -2,8 +2,8 @@
 
 import pytest
 
+from tests.faults.test_wrong_states import UNTIMED, Job
 from tests.interface.small_jobs import result, write
-from tests.open.test_faulty_hardware import UNTIMED
 
 pytestmark = pytest.mark.slow
 
@@ -19,3 +19,16 @@ def test_a_resume_on_empty_disks_goes_on_after_a_review_that_ended_in_doubt(shel
     assert "sound, resume it" in shell.run("run", "--dir", "second", *rest, code=4).err
     resumed = shell.run("run", "--dir", "third", *rest)
     assert result(resumed) == result(shell.run("run", "--dir", "sound", *rest[:-3], "train.py"))
+
+
+def test_a_review_that_failed_before_a_runs_first_commit_stops_a_start_on_empty_disks(shell):
+    def job(*options):
+        factor = "1.5 if step.number in (2, 8) and is_faulty() else 1"
+        return Job(shell, "--checkpoint-dir", "shared", "--no-self-test", *options, factor=factor)
+
+    spoilt = "Step 2 is the first that is wrong"
+    job("--until", 8).with_fault(code=75)
+    (shell.folder / "chosen").unlink()
+    assert spoilt in job("--audit", 1).with_fault(code=4).err
+    shell.run("verify", "--dir", "shared", code=1)
+    assert spoilt in job().run(code=4, folder="empty").err

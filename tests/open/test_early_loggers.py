@@ -1,5 +1,7 @@
 """Where a Trainer's loggers depart from the stock one's."""
 
+import json
+
 import pytest
 
 from tests.open.expected import expect, open_bug
@@ -36,3 +38,49 @@ def test_a_logger_can_stop_a_job_of_two_workers(shell):
     if code := job.process.wait():
         assert code == 2 and "changes `control`" in job.err
     expect(code == 0)
+
+
+KEEPS = """
+class Average(transformers.integrations.TensorBoardCallback):
+    heard = 0
+
+    def on_step_end(self, *_, **__):
+        self.heard += 1
+
+    def state_dict(self):
+        return {"heard": self.heard}
+
+    def load_state_dict(self, saved):
+        self.heard = saved["heard"]
+"""
+
+
+@open_bug("logger-with-state-dict-refused")
+def test_a_logger_may_have_a_state_dict(shell):
+    pytest.importorskip("tensorboard")
+    (shell.folder / "train.py").write_text(callbacks.PROGRAM.format(callback=KEEPS, seed=0))
+    job = shell.start("run", "--coordinators", 1, "--workers", 2, "--dir", "run", "train.py")
+    if code := job.process.wait():
+        assert code == 2 and "is not in the job's state" in job.err
+    expect(code == 0)
+
+
+ADDS_A_COUNT = """
+class Average(Average):
+    heard = 0
+
+    def on_log(self, args, state, control, logs, **_):
+        self.heard += 1
+        super().on_log(args, type(state)(global_step=self.heard + 20), control, logs)
+"""
+
+
+@open_bug("own-wandb-logger-with-memory-loses-rows")
+def test_what_a_subclass_has_added_outlives_its_librarys_buffer(shell):
+    callbacks.write_buffering_library(shell)
+    program = callbacks.PROGRAM.format(callback=callbacks.OF_A_LIBRARY + ADDS_A_COUNT, seed=0)
+    (shell.folder / "train.py").write_text(program)
+    callbacks.run(shell, "--until", 7, code=75)
+    sent = set(json.loads(callbacks.kept(callbacks.run(shell))))
+    assert sent >= set(range(28, 33))
+    expect(sent >= set(range(21, 33)))

@@ -113,6 +113,11 @@ CORRECT = {
         "import unknown; w = unknown.Writer() if state else None",
         "if w is not None: w.add_scalar('a', n)",
     ),
+    "a writer that a base class makes later": (
+        "class Base: w = None\nclass Own(Base):\n  def tell(self):\n"
+        "    if self.w: self.w.add_scalar('a')",
+        "Own().tell()",
+    ),
     "a table of scores": ("import unknown", "k = {}; k['a'] = str(unknown.rouge(n)); print(k)"),
     "mail": ("import smtplib", "if n > 99: smtplib.SMTP().sendmail('a', 'b', 'c')"),
     "torch's export": (TORCH, "if n > 99: torch.onnx.export(model, torch.ones(2), 'a')"),

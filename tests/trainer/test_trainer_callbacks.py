@@ -243,6 +243,13 @@ def test_a_loggers_own_list_has_each_row_once(shell, library, rows, workers):
     assert json.loads(kept(run(shell, "--workers", workers))) == [*range(13), 12]
 
 
+def write_buffering_library(shell):
+    library = f"import transformers\nsteps = set()\n{BUFFERS}".replace("self.steps = set()", "pass")
+    library = library.replace("self.steps |=", "global steps; steps |=").replace("self.", "")
+    (shell.folder / "site-packages").mkdir()
+    (shell.folder / "site-packages" / "library.py").write_text(library)
+
+
 PASSES_ON = """
 class Average(Average):
     heard = 0
@@ -258,10 +265,7 @@ class Average(Average):
     [("self.heard += 1", 1), ("state = type(state)(global_step=state.global_step + 20)", 21)],
 )
 def test_a_subclass_leaves_no_gap_in_its_loggers_rows(shell, line, first):
-    library = f"import transformers\nsteps = set()\n{BUFFERS}".replace("self.steps = set()", "pass")
-    library = library.replace("self.steps |=", "global steps; steps |=").replace("self.", "")
-    (shell.folder / "site-packages").mkdir()
-    (shell.folder / "site-packages" / "library.py").write_text(library)
+    write_buffering_library(shell)
     callback = OF_A_LIBRARY + PASSES_ON.format(line)
     (shell.folder / "train.py").write_text(PROGRAM.format(callback=callback, seed=0))
     run(shell, "--until", 7, code=75)

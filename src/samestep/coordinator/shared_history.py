@@ -36,7 +36,8 @@ from samestep.system.patience import PATIENCE_S
 
 log = logging.getLogger(__name__)
 GOOD = Exit.FINISHED, Exit.STOPPED
-PROGRESS = Commit, Checkpoint, Finish, Break  # The entries that take a job further.
+# The entries that take a job further, or that put its earlier steps in doubt.
+PROGRESS = Commit, Checkpoint, Finish, Break, entries.Finding, entries.Tie
 _SAVE_EVERY_S = 1.0
 _HALT_PATIENCE_S = 2 * PATIENCE_S
 _BRIEF_S = 5.0  # For a halt that promises nothing of the folder, or is an earlier leader's.

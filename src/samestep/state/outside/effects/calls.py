@@ -21,6 +21,7 @@ import numpy as np
 
 from samestep.state.outside.effects.libraries import (
     GIVE_HANDLES,
+    SUMMARIES,
     UNDOES,
     is_harmless,
     is_unknown,
@@ -381,7 +382,8 @@ def _is_seen(meaning: Library | Own | None, called: ast.expr, *, is_used: bool) 
     # Nothing shows whose method it is, as with an argument that a library gives to a callback.
     torch, word = imported_torch(), last_word(called)
     kinds = *_OF_DATA, *((torch.Tensor, torch.nn.Module, torch.optim.Optimizer) if torch else ())
-    if word.startswith(("set_description", "set_postfix")):  # Of a bar that this rank lacks.
+    # Of a bar or a writer that this rank lacks.
+    if word.startswith(("set_description", "set_postfix")) or SUMMARIES.fullmatch(word):
         return True
     is_known = any(hasattr(each, word) for each in kinds) or only_computes(word, is_used=is_used)
     return type(called) is ast.Attribute and is_known

@@ -57,8 +57,9 @@ _VERBS = (
     "alert|check|dump|export|log|message|notify|plot|print|publish|push|record|report|save|send"
     "|show|track|upload|write"
 )
+SUMMARIES = re.compile(r"add_(figure|histogram|image|scalar|text)s?")  # TensorBoard's.
 _SENDS = re.compile(
-    rf"({_VERBS})([_A-Z]\w*)?|\w+_({_VERBS})|\w+Message|add_(figure|histogram|image|scalar|text)s?"
+    rf"({_VERBS})([_A-Z]\w*)?|\w+_({_VERBS})|\w+Message|{SUMMARIES.pattern}"
     r"|close|finish|flush|gauge|init|login|post|savefig"
 )
 _MAY_GIVE_BACK = "concurrent", "sqlite3", "threading"
