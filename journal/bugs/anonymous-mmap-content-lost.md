@@ -1,9 +1,11 @@
-# What a pass writes to an anonymous `mmap` is zero again after a resume or fork
+# What a pass wrote to an anonymous `mmap` was zero again after a resume or fork
 
-Open. **Found by** an independent test of carried data, in which a job exited 0 with a wrong result.
+**Found by** an independent test of carried data, in which a job exited 0 with a wrong result.
 
-**Cause.** It was not traced.
+**Cause.** The search found no parts in an `mmap`, though it did in an array over one.
 
-**No fix was tried.** It was found just before the release.
+**Fix.** `parts/mappings.py` reads it as it would that array, and saves its offset too. One that lies wholly in the state is left to the state. The content of one in a file is still the program's own affair.
 
-**Test.** An expected failure in `tests/open/test_data_inside_libraries.py`.
+**Test.** `tests/state/test_data_behind_objects.py`, also on real processes.
+
+**Cost.** Each checkpoint reads the whole mapping, and holds it if it has changed. One that a pass has resized is named as lost.

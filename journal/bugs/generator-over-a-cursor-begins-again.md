@@ -1,9 +1,11 @@
-# A generator over an SQLite cursor begins again in a fork, and a resume can exit 4
+# A generator over an SQLite cursor began again in a fork, and a resume could exit 4
 
-Open. **Found by** an independent test of carried data, in which a job exited 0 with a wrong result.
+**Found by** an independent test of carried data, in which a job exited 0 with a wrong result.
 
-**Cause.** The cursor's place lies in native code. It was not traced further.
+**Cause.** A cursor's place cannot be read, so the source is searched for passes that read on from one. That search stopped at a generator, and the cursor of `(x for x in db.execute(...))` has no name of its own.
 
-**No fix was tried.** It was found just before the release.
+**Fix.** A generator that is paused in a loop over a cursor is named as unsaved once its loop's variables have changed. Since rows may be equal, it is also named if the source takes items from it in a pass. SQLite tells neither a cursor's query nor its count of rows, so the place cannot be restored.
 
-**Test.** An expected failure in `tests/open/test_data_inside_libraries.py`.
+**Test.** `tests/state/test_data_behind_objects.py`, also on real processes.
+
+**Cost.** A short job replays from step 0. A long one, or a fork, exits 2 and names the generator.

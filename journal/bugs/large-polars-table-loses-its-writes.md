@@ -1,9 +1,11 @@
-# A resume or fork loses writes to the cells of a Polars table of over 16 MiB
+# A resume or fork lost writes to the cells of a Polars table of over 16 MiB
 
-Open. **Found by** an independent test of carried data, in which a job exited 0 with a wrong result.
+**Found by** an independent test of carried data, in which a job exited 0 with a wrong result.
 
-**Cause.** Only smaller tables are read out and compared.
+**Cause.** Of a larger table, or one with a column of objects, only the shape was compared.
 
-**No fix was tried.** It was found just before the release.
+**Fix.** Such a table is compared as a large one of pandas' is, by a digest of all its cells. It is copied for that in slices of 16 MiB. A changed one is saved, or is named as unsaved if it has a column of objects.
 
-**Test.** An expected failure in `tests/open/test_data_inside_libraries.py`. It is skipped without Polars, as in CI.
+**Test.** `tests/state/test_data_behind_objects.py`, also on real processes. CI installs Polars.
+
+**Cost.** Each checkpoint reads each such table, and holds all of one that has changed.

@@ -1,15 +1,17 @@
-# A library's object begins afresh if only the program's own method names it
+# A library's object began afresh if only the program's own method named it
 
-Narrowed. **Found by** an independent test of carried data.
+**Found by** an independent test of carried data.
 
-**How it shows.** An object of the program's keeps a `qmc.Halton`, and a frozen distribution with its own generator. Its method draws from them. A resume exits 0 with other draws.
+**How it showed.** An object of the program's kept a `qmc.Halton`, and a frozen distribution with its own generator. Its method drew from them. A resume exited 0 with other draws.
 
-**Cause.** A library's object counts only if the running code names one of its methods.
+**Cause.** A library's object counted only if the running code named one of its methods.
 
-**Fix.** SciPy's sequences and frozen distributions have parts, wherever they are kept.
+**Fix.** SciPy's sequences and frozen distributions have parts, wherever they are kept. For other libraries, `parts/reached.py` goes from the running code to the program's own objects, classes and functions, in any file. What their code names by way of `self`, a closure or a global counts as if the running code named it.
 
-**Cost.** They are carried data, as any random generator is.
+**Test.** `tests/state/test_data_behind_objects.py`, also on real processes, and `tests/state/test_native_data.py`.
 
-**What is left.** Other libraries' objects in such a place. No fix has been tried for those.
+**Cost.** Such objects are carried data. A worker walks up to 10,000 values once, when its loop begins.
 
-**Test.** `tests/state/test_native_data.py`, and an expected failure in `tests/open/test_misjudged_data.py`.
+**Attempts that failed.** A graph of networkx's and a tokenizer that were only read then refused a fork, and so did a model's configuration that only rank 0 had saved. So a `cached_property` is saved only along with another change. A tokenizer or a configuration of Transformers' that is found this way counts only if the code names a method that changes it.
+
+**What is left** belongs to [`unseen-data-lost-at-resume`](unseen-data-lost-at-resume.md): an object that the code names only as an argument, a local variable or an item, or that lies behind a container of over 100 items.

@@ -1,11 +1,15 @@
-# The list of a program's own log handler begins empty
+# The list of a program's own log handler began empty
 
-Open. **Found by** an independent test of carried data.
+**Found by** an independent test of carried data.
 
-**How it shows.** A subclass of `logging.Handler` appends each record to its list. After a resume the list lacks the earlier ones, and the job exits 0.
+**How it showed.** A subclass of `logging.Handler` appended each record to its list. After a resume the list lacked the earlier ones, and the job exited 0.
 
-**Cause.** A handler from before the loop has no parts for the search.
+**Cause.** A handler from before the loop had no parts for the search, and no logger led to one.
 
-**Why it is open.** No fix has been tried.
+**Fix.** `parts/handlers.py` reads the attributes that the program's own class has added. The search reaches such a handler from a variable, or from any logger of `getLogger`. A `LogRecord` can be saved.
 
-**Test.** An expected failure in `tests/open/test_misjudged_data.py`.
+**Test.** `tests/state/test_data_behind_objects.py`, also on real processes.
+
+**Cost.** Checkpoints hold the rows. Data there that cannot be saved, such as a record with a traceback, refuses a long resume by name.
+
+**Attempts that failed.** As plain carried data, a handler's buffer of lines with times refused each shrink, since ranks differed in it. So a rank may leave with its handler's rows, as with a log of its step function.

@@ -50,6 +50,7 @@ from samestep.state.outside.loop_places import places_of_loop
 from samestep.state.outside.made_texts import MadeTexts, made_for_one_rank, made_once_for_one_rank
 from samestep.state.outside.parts import running
 from samestep.state.outside.parts.base import Elements
+from samestep.state.outside.parts.handlers import Handler
 from samestep.state.outside.parts.held import NATIVE, Bar, find_held, is_held, without_settings
 from samestep.state.outside.parts.process import codes_in
 from samestep.state.outside.preamble import Preamble, is_record
@@ -121,7 +122,7 @@ class Carried:
         self._first_step, self._size, self._lock = FirstStep(), size, threading.RLock()
         self._relative = self._first_step.counts
         self._held = find_held(
-            stack_of(find_roots(self._relative, {})[0]), self._first_step.counts_from
+            stack_of(find_roots(self._relative, {})[0]), self._first_step.counts_from, sampler.saved
         )
         self._effects = LostEffects(self._held)
         roots, covered = find_roots(self._relative, self._held)
@@ -288,6 +289,7 @@ class Carried:
     ) -> dict[str, int | None]:
         """What only the step function changes and names, such as a cache, needs no keeper."""
         parts: dict[str, list[tuple[str, int]]] = defaultdict(list)
+        of_handlers = [x.path for x in self._census.all() if type(x.kind) is Handler]
         for change in (x for x in search.changes if not (x.is_quiet or x.name in unsaved)):
             word, item = change.name.rpartition(".")[2], search.items.get(change.label, change.node)
             if self._judge.is_cache(change):
@@ -297,10 +299,11 @@ class Carried:
             # Beside unsaved data, the loss of a keeper could end the job.
             if is_timing and (unsaved or change.label not in search.were_none):
                 continue
-            # A rank may leave with a log of its step function, a library's cache, or timings.
+            # A rank may leave with a log of its step function or a handler, a cache, or timings.
             is_log = (change.is_bodys or change.label in read) and word in self._only_printed
             is_log |= change.is_bodys and word not in self._wanted
             is_log |= is_held(change.path) and change.is_bodys and word not in self.tallies
+            is_log |= any(change.path[: len(each)] == each for each in of_handlers)
             item = without_settings(item) if change.key.endswith(NATIVE) else item
             may_differ = is_log or is_timing or self._timings.may_hold(change.name)
             parts[change.name] += (

@@ -12,6 +12,7 @@ from collections import defaultdict, deque
 from collections.abc import Callable, Collection
 from enum import Enum
 from functools import partial
+from logging import LogRecord
 from mmap import mmap
 from types import CellType, FunctionType, GeneratorType, MethodType, ModuleType, SimpleNamespace
 from typing import Any
@@ -78,7 +79,8 @@ def is_resource(value: Any) -> bool:
     theirs = [each for each in type(value).__mro__ if not is_own_code(each)]
     if any(name in vars(each) for each in theirs for name in _OF_A_RESOURCE):
         return True
-    return is_ours(value) or is_a(value, NO_DATA) or type(value).__module__ == "logging"
+    is_of_logging = type(value).__module__ == "logging" and type(value) is not LogRecord
+    return is_ours(value) or is_a(value, NO_DATA) or is_of_logging
 
 
 def _is_bare(tensor: Any) -> bool:

@@ -10,7 +10,7 @@ from samestep.state.outside import modules
 from samestep.state.outside.frames import open_loops, running_frames
 from samestep.state.outside.hooks import global_hooks
 from samestep.state.outside.interpreter import IS_KNOWN
-from samestep.state.outside.parts import held, iterators, objects, process, running
+from samestep.state.outside.parts import handlers, held, iterators, objects, process, running
 from samestep.state.outside.parts.base import HOOKS, Kind, Parts
 from samestep.state.outside.saved import Saved
 from samestep.state.tensors import is_tensor
@@ -69,6 +69,7 @@ def find_roots(
     add("process", Root(code_stack := process.Stack(own, is_in_body), process.Process()))
     roots |= {key: Root(code_stack, kind, ".".join(kind.name)) for key, kind in named.items()}
     add("state", Root(None, _OfState()))
+    add("loggers", Root(None, handlers.OfLoggers()))
     roots[modules.ROOT] = Root(None, modules.Modules())
     return roots, covered
 

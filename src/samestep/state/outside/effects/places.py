@@ -4,7 +4,6 @@ It does not, if it is sure to have made that object or to have set its place, ea
 """
 
 import ast
-import io
 import re
 from collections.abc import Iterator
 from typing import Any
@@ -12,9 +11,9 @@ from typing import Any
 from samestep.state.outside.effects.calls import Calls, Library, Meaning, Own
 from samestep.state.outside.effects.loop import Loop
 from samestep.state.outside.effects.source import FUNCTIONS, Source, last_word
-from samestep.state.outside.kinds import is_a
-from samestep.state.outside.parts import iterators
 from samestep.state.outside.parts.held import is_also_written
+from samestep.state.outside.parts.places import has_unsaved_place
+from samestep.state.outside.parts.running import takes_from_unsaved_place
 
 # A program that has such an object has one of these words.
 MAY_HAVE_PLACES = re.compile(r"fetch|execute|cursor|mmap|tempfile|os\.(read|lseek)|\+[bt]?['\"]")
@@ -71,13 +70,7 @@ def _is_unsaved(meaning: Meaning, verb: str) -> bool:
     value: Any = meaning.value if isinstance(meaning, Own) else None
     if verb.startswith("os."):
         return is_also_written(value)
-    return any(map(_has_unsaved_place, [value, *iterators.wrapped_by(value)]))
-
-
-def _has_unsaved_place(value: Any) -> bool:
-    if is_a(value, io.TextIOWrapper | io.BufferedRandom | io.FileIO):
-        return bool(not value.closed and value.writable() and value.seekable())
-    return hasattr(type(value), "fetchone")
+    return has_unsaved_place(value) or takes_from_unsaved_place(value)
 
 
 def _is_placed(read: ast.AST, source: Source, loop: Loop, depth: int = 3) -> bool:

@@ -17,6 +17,7 @@ from csv import DictReader, reader
 from enum import Enum
 from functools import lru_cache, partial
 from logging import Handler
+from mmap import mmap
 from types import (
     BuiltinMethodType,
     CellType,
@@ -34,9 +35,12 @@ from samestep.state.outside.kinds import has_state_dict, is_a, is_own_code, is_s
 from samestep.state.outside.parts import (
     containers,
     foreign,
+    handlers,
     iterators,
+    mappings,
     native,
     objects,
+    places,
     running,
     streams,
     tables,
@@ -49,6 +53,7 @@ QUEUES = queue.SimpleQueue, queue.Queue, queue.LifoQueue, queue.PriorityQueue
 NO_DATA = threading.Thread, Handler, io.IOBase
 _IMMUTABLE = Enum, int, float, complex, str, bytes, tuple, frozenset
 _PLAIN_OBJECTS = SimpleNamespace, Namespace, UserDict, UserList, DictReader
+_READ_IN_PART = *native.READ_IN_PART, handlers.Handler, mappings.Mapping
 _GLOBALS, _FOREIGN = objects.Globals(), foreign.Iterator()
 
 
@@ -74,7 +79,7 @@ def kind_of(value: Any) -> Kind | None:
 
 def is_all_parts(value: Any) -> bool:
     """Whether the search sees each change to it."""
-    return (kind := kind_of(value)) is not None and type(kind) not in native.READ_IN_PART
+    return (kind := kind_of(value)) is not None and type(kind) not in _READ_IN_PART
 
 
 @lru_cache(4096)
@@ -110,6 +115,9 @@ def _kind(kind: type) -> Kind | None:
         (kind is ContextVar, foreign.ContextVariable()),
         (has_state_dict(kind), objects.Instance()),
         (is_plain_object and not issubclass(kind, NO_DATA), objects.Instance()),
+        (handlers.is_own_handler(kind), handlers.Handler()),
+        (kind is mmap, mappings.Mapping()),
+        (places.is_parsing(kind), places.Parsing()),
         (kind is np.random.SeedSequence, foreign.Seeds()),
         (kind is type(reader(())), foreign.Rows()),
         (in_native_memory := native.kind_for(kind), in_native_memory),

@@ -1,6 +1,7 @@
 """What the program's running code names and a library holds: objects, dicts and descriptors.
 
-An object counts if that code names one of its methods, and it was all data when the loop began.
+An object counts if that code, or a function or a method to which it leads, names one of its
+methods, and it was all data when the loop began.
 A progress bar, a figure or a client holds more than data, and belongs to its process.
 See journal/bugs/unseen-data-lost-at-resume.md.
 """
@@ -15,7 +16,7 @@ import weakref
 from collections.abc import Callable, Collection, Iterator, MutableMapping
 from contextlib import suppress
 from enum import Enum
-from functools import partial
+from functools import cached_property, partial
 from inspect import getattr_static, isroutine
 from itertools import islice, pairwise
 from re import Pattern
@@ -40,6 +41,7 @@ from samestep.state.outside.parts import containers, is_ours, kind_of
 from samestep.state.outside.parts.base import BASES, FIXED, MOST_ITEMS, PLACE, Items, Kind, Parts
 from samestep.state.outside.parts.objects import named, set_attribute
 from samestep.state.outside.parts.process import Dotted, Stack, codes_in, dotted_names
+from samestep.state.outside.parts.reached import IN_MODULES, Use, Walk, inside
 from samestep.state.outside.parts.running import Gone, variables
 from samestep.state.outside.parts.tables import is_table
 from samestep.state.outside.plain import NOT_PLAIN, plain_node
@@ -53,6 +55,11 @@ _CONSTANTS = type, Enum, Pattern, FunctionType, BuiltinFunctionType
 _SET_BY_EACH_CALL, _FIELDS = ("truncation", "padding"), msgspec.json.Decoder(dict[str, msgspec.Raw])
 _WRITE = r"(\[.*\])*( *[-+*/|]?=(?!=)|\.(add|append|extend|pop|remove|update|[a-z]+_)\()"
 _WRITE_IN_PLACE = r"(\[.*\] *[-+*/|]?| *[-+*/|])=(?!=)"
+_OF_TRANSFORMERS = (
+    *("PreTrainedTokenizerBase", "ProcessorMixin"),
+    *("PreTrainedConfig", "PretrainedConfig", "GenerationConfig"),
+)
+_CHANGES = re.compile(r"(add|enable|no|set)_|train|update")  # The methods that change one of those.
 _PAINTING = "alpha_composite", "paste", "putalpha", "putdata", "putpixel"
 _PALETTE = "(palette)"
 _MOVES = {("os", "read"), ("os", "readv"), ("os", "lseek")}
@@ -74,6 +81,8 @@ class Named(Kind):
         return found if is_alive and _identity(found) == self._identity else ABSENT
 
     def _now(self, stack: Stack) -> Any:
+        if self._depth == IN_MODULES:
+            return _along(sys.modules, self.name)[-1]
         for frame in stack.frames[self._depth : self._depth + 1]:
             return _along(frame.f_globals | variables(frame), self.name)[-1]
         return ABSENT
@@ -186,12 +195,12 @@ class Object(Named):
         self._inner = {prefix: _identity(owner) for prefix, owner in todo}
 
     def read(self, value: Stack, saved: Saved) -> Parts:
-        found = {}
+        found, caches = {}, []
         for prefix, owner in self._owners(value).items():
             for name, item in _contents(owner).items():
                 if self._inner.get(f"{prefix}{name}.") != _identity(item):
                     found[prefix + name] = item
-        caches = [key for key in found if key.endswith(_FILLED_BY_READS)]
+                    caches += [prefix + name] * _is_filled_by_reads(owner, name)
         return Parts(found, quiet=caches, private=caches, is_librarys=True)
 
     def put(self, value: Stack, key: str, item: Any) -> None:
@@ -211,12 +220,17 @@ class Object(Named):
         return dict(todo)
 
 
+def _is_filled_by_reads(owner: Any, name: str) -> bool:
+    is_cached = is_a(getattr_static(type(owner), name, None), cached_property)
+    return is_cached or name.endswith(_FILLED_BY_READS)
+
+
 def find_held(
-    stack: Stack, counts_from_first_step: Callable[[str], bool | None]
+    stack: Stack, counts_from_first_step: Callable[[str], bool | None], saved: Saved
 ) -> dict[str, Named]:
     """By keys that are the same in each process. Call it when the loop begins."""
     found: dict[str, Named] = {}
-    seen = set[int]()
+    seen, walk = set[int](), Walk(saved)
     for depth, frame in enumerate(stack.frames):
         names = [name for code in codes_in(frame.f_code) for name in dotted_names(code)]
         scope = frame.f_globals | variables(frame)
@@ -226,12 +240,36 @@ def find_held(
                 key = f"{_HELD}{'.'.join(name)} in {frame.f_code.co_qualname}"
                 found[key] = kind(depth, name, value)
             seen.add(id(value))
+        walk.follow(depth, (), {x[0]: scope.get(x[0]) for x in sorted(names)})
         read = set(re.findall(r"\b(\w+)\.n\b", source))
         for name in sorted({x[: x.index(word) + 1] for word in read for x in names if word in x}):
             bar = _along(scope, name)[-1]
             if _is_advanced_by_hand(bar) and not counts_from_first_step(name[-1]):
                 found[f"{_HELD}{'.'.join(name)}.n"] = Bar(depth, name, bar)
+    for use in walk.uses():
+        for kind, name, value in _used(use):
+            if id(value) not in seen and (kind is Picture or _is_all_data(value)):
+                key = f"{_HELD}{'.'.join(name)} behind {use.depth}"
+                found[key] = kind(use.depth, name, value)
+            seen.add(id(value))
     return found
+
+
+def _used(use: Use) -> Iterator[tuple[type[Named], Dotted, Any]]:
+    """The objects that a function of the program's names, by the way from the running code."""
+    names = [x for x in use.names if plain_node(use.scope.get(x[0])) is NOT_PLAIN]
+    source = "".join(linecache.getlines(use.file)) if names else ""
+    for kind, name, value in (*_candidates(use.scope, names), *_written(use.scope, names, source)):
+        is_idle = _is_set_by_any_call(value) and not any(_CHANGES.match(x[-1]) for x in names)
+        if kind in (Object, Written, Picture) and not is_idle:
+            yield kind, (*use.way, *name), value
+
+
+def _is_set_by_any_call(value: Any) -> bool:
+    """Encoding gives a tokenizer its settings, and saving a model adds to its configuration."""
+    return is_of(value, "transformers", *_OF_TRANSFORMERS) or is_of(
+        value, "tokenizers", "Tokenizer"
+    )
 
 
 def is_held(path: tuple[str | int, ...]) -> bool:
@@ -292,8 +330,7 @@ def _along(scope: dict[str, Any], name: Dotted) -> list[Any]:
     """The values of `a`, `a.b` and `a.b.c`. It runs no property."""
     values = [scope.get(name[0], ABSENT)]
     for each in name[1:]:
-        held = {} if is_scratch(values[-1]) else attributes_of(values[-1])
-        values.append(held.get(each, ABSENT))
+        values.append(inside(values[-1]).get(each, ABSENT))
     return values
 
 

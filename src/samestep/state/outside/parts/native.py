@@ -13,6 +13,7 @@ from samestep.core.entries import digest_of
 from samestep.state.outside.kinds import living
 from samestep.state.outside.parts import transactions
 from samestep.state.outside.parts.base import CONTENT, FIXED, Elements, Items, Kind, Parts
+from samestep.state.outside.parts.tables import Cells, bytes_of_polars
 from samestep.state.outside.saved import Saved
 
 _HASHES = "_hashlib", "_blake2", "_md5", "_sha1", "_sha2", "_sha256", "_sha512", "_sha3", "hmac"
@@ -108,9 +109,10 @@ class Columns(Native):
     """A DataFrame of Polars'."""
 
     def read(self, value: Any, saved: Saved) -> Parts:
-        if value.estimated_size() > _LARGEST_COPY or "Object" in map(str, value.dtypes):
-            return Parts({FIXED: value.shape})
-        return Parts({CONTENT: Elements(np.frombuffer(value.clone().__getstate__(), np.uint8))})
+        if "Object" in map(str, value.dtypes):
+            return Parts({FIXED: Cells(value)})
+        is_large = value.estimated_size() > _LARGEST_COPY
+        return Parts({CONTENT: Cells(value) if is_large else bytes_of_polars(value)})
 
     def put(self, value: Any, key: str, item: Any) -> None:
         value.__setstate__(item.tobytes())

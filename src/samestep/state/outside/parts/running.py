@@ -5,7 +5,7 @@ import sys
 import time
 from collections.abc import Collection
 from inspect import CO_OPTIMIZED
-from types import BuiltinMethodType, CellType, FrameType, MethodType
+from types import BuiltinMethodType, CellType, FrameType, GeneratorType, MethodType
 from typing import Any
 
 from samestep.state.outside.frames import (
@@ -18,8 +18,9 @@ from samestep.state.outside.frames import (
 )
 from samestep.state.outside.interpreter import ABSENT, IS_KNOWN, CannotSave, Word, slot, slot_names
 from samestep.state.outside.parts.base import FIXED, UNREADABLE, YIELD, Kind, Parts
-from samestep.state.outside.parts.iterators import is_iterator, wraps_the_loop
+from samestep.state.outside.parts.iterators import is_iterator, wrapped_by, wraps_the_loop
 from samestep.state.outside.parts.objects import Cell, named, set_item
+from samestep.state.outside.parts.places import has_unsaved_place
 from samestep.state.outside.saved import Saved
 from samestep.system.own_code import is_own
 
@@ -180,6 +181,9 @@ class Generator(Frame):
             loops = {key: x for key, x in parts.values.items() if key.startswith(FOR)}
             parts.values = {f"{FOR}obj 0)": x for x in loops.values()}
             parts.passages = {key: x for key, x in loops.items() if key not in parts.values}
+        if takes_from_unsaved_place(value):  # Only its latest item shows that it has moved.
+            targets = (x for each in open_loops(frame.f_code, frame.f_lasti) for x in each.targets)
+            parts.values[FIXED] = tuple(map(variables(frame).get, targets))
         parts.values[YIELD] = at = _yield_of(value)
         # One that has only come to its first `yield` would come there again by itself.
         parts.quiet = parts.private = [YIELD] * (at == 1 == _yield_of(value, 1 << 30))
@@ -201,6 +205,17 @@ class Generator(Frame):
         if is_elsewhere := _yield_of(value) != (place if is_own(value.gi_code) else min(place, 1)):
             next(value)
         return is_elsewhere
+
+
+def takes_from_unsaved_place(iterator: Any) -> bool:
+    """Whether a generator behind it is paused in a loop over a cursor, or the like."""
+    for each in wrapped_by(iterator) if IS_KNOWN else ():
+        frame = each.gi_frame if type(each) is GeneratorType and each.gi_suspended else None
+        if frame and is_own(frame.f_code):
+            sources = [iterator_of(frame, x).held for x in open_loops(frame.f_code, frame.f_lasti)]
+            if any(has_unsaved_place(x) or takes_from_unsaved_place(x) for x in sources):
+                return True
+    return False
 
 
 def _yield_of(generator: Any, offset: int = 0) -> int:

@@ -1,21 +1,29 @@
-"""The tables of pandas, as tuples of plain values and arrays."""
+"""The tables of pandas, as tuples of plain values and arrays, and those of Polars, as bytes."""
 
 import sys
+from collections.abc import Iterator
 from dataclasses import dataclass
+from math import prod
 from typing import Any
 
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
 from samestep.state.outside.interpreter import CannotSave
+from samestep.state.outside.kinds import is_of
 from samestep.state.outside.parts.base import CONTENT, Elements, Kind, Parts
 from samestep.state.outside.saved import Saved
 
 _FEW_CELLS = 100_000
+_SLICE_BYTES = 16 << 20
 
 
 def is_table(kind: type) -> bool:
     return kind.__name__ in ("DataFrame", "Series") and str(kind.__module__).startswith("pandas")
+
+
+def _is_of_polars(table: Any) -> bool:
+    return is_of(table, "polars", "DataFrame")
 
 
 @dataclass
@@ -26,10 +34,12 @@ class Cells:
 
     @property
     def are_few(self) -> bool:
-        return bool(self.table.size <= _FEW_CELLS)
+        return bool(prod(self.table.shape) <= _FEW_CELLS)
 
     def for_digest(self) -> tuple[Any, ...]:
         """It takes any table, even one that cannot be saved."""
+        if _is_of_polars(self.table):
+            return tuple(_digests_of_polars(self.table))
         axes = self.table.axes
         names = ascii([each.names for each in axes])
         return names, *map(_for_digest, (*axes, *_columns(self.table))), *self.table.attrs.items()
@@ -46,7 +56,23 @@ class Table(Kind):
         value.attrs = new.attrs
 
 
-def parts_of_table(table: Any) -> tuple[Any, ...]:
+def bytes_of_polars(table: Any) -> Elements:
+    return Elements(np.frombuffer(table.clone().__getstate__(), np.uint8))
+
+
+def _digests_of_polars(table: Any) -> Iterator[Any]:
+    """It copies one slice at a time. Columns of Python's objects have no bytes."""
+    objects = [name for name, dtype in table.schema.items() if str(dtype) == "Object"]
+    yield from ((name, *table[name].to_list()) for name in objects)
+    rest = table.drop(objects)
+    rows = max(rest.height * _SLICE_BYTES // (rest.estimated_size() + 1), 1)
+    for start in range(0, rest.height, rows):
+        yield xxh3_64_intdigest(bytes_of_polars(rest.slice(start, rows)).array)
+
+
+def parts_of_table(table: Any) -> Any:
+    if _is_of_polars(table):
+        return bytes_of_polars(table)
     heads = (table.name,) if table.ndim == 1 else parts_of_index(table.columns)
     columns = tuple(map(_parts_of_column, _columns(table)))
     return table.ndim, parts_of_index(table.index), heads, columns, tuple(table.attrs.items())
