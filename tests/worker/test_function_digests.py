@@ -163,5 +163,22 @@ def test_a_plain_or_private_attribute_of_a_librarys_object_counts(form):
     assert len(digests(f"lambda part, x={form}: len(x)")) == 2
 
 
+@pytest.mark.parametrize(
+    "change",
+    [
+        "x.train(bool(own))",
+        "x.register_forward_hook(lambda *_, by=own: by)",
+        "x.register_forward_pre_hook(lambda *_, by=own: by)",
+        "setattr(x, '_is_off', own)",
+        "setattr(x, 'options', __import__('textwrap').TextWrapper(10 + own))",
+    ],
+)
+def test_a_layers_mode_hooks_and_further_attributes_count(change):
+    pytest.importorskip("torch")
+    form = "lambda part, y=(lambda x: [{}, x][1])(__import__('torch').nn.Tanh()): y(part)"
+    assert len(digests(form.format(change.replace("own", "1")))) == 1
+    assert len(digests(form.format(change))) == 2
+
+
 def test_the_numbers_of_a_logger_do_not_count():
     assert len(digests("lambda part, x=__import__('logging').Logger('a', own): x.info(1)")) == 1

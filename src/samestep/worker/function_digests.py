@@ -7,6 +7,7 @@ unequal ones prove that their results differ. See journal/named-evaluations.md.
 import dis
 import gc
 import inspect
+import re
 from argparse import Namespace
 from array import ArrayType
 from collections.abc import Iterator
@@ -15,7 +16,6 @@ from functools import cached_property, lru_cache, partial
 from itertools import chain, islice
 from mmap import mmap
 from pathlib import PosixPath
-from re import Pattern
 from types import BuiltinMethodType, CodeType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any
 
@@ -50,6 +50,8 @@ _BUFFERS = np.ndarray, bytearray, ArrayType, memoryview, mmap
 _WRAPPERS: dict[type, str] = dict.fromkeys((staticmethod, classmethod), "__func__")
 _WRAPPERS |= {BuiltinMethodType: "__self__", cached_property: "func"}
 _ANY_ATTRIBUTE = {"getattr", "vars", "__dict__", "asdict", "astuple", "attrgetter"}
+_HOOKS = "_forward_pre_hooks", "_forward_hooks"
+_OF_TORCH = re.compile(r"_\w*_hooks\w*|_is_full_backward_hook|_compiled_call_impl")
 _RANK_NAMES = {"rank", "RANK", "LOCAL_RANK"}
 
 
@@ -203,7 +205,7 @@ class _WholeWalk(Walk):
             self._todo += self._inside(value)
         elif hasattr(type(value), "__array__") or hasattr(type(value), "toarray"):
             self.is_whole = False  # A library's table, such as a DataFrame or a sparse matrix.
-        elif type(value) is Pattern:
+        elif type(value) is re.Pattern:
             self._todo += value.pattern, value.flags
         elif type(value) is slice:
             self._todo += value.start, value.stop, value.step
@@ -211,6 +213,8 @@ class _WholeWalk(Walk):
             self._todo.append(getattr(value, inner))
         if type(value) not in (*BASES, np.ndarray) and _may_enter(value):
             self._owners.append((value, set()))
+            if is_module(value):  # The keys of hooks come from a count, in which ranks may differ.
+                self._todo += ([*attributes_of(value).get(each, {}).values()] for each in _HOOKS)
 
     def _take_items(self, items: list[Any]) -> None:
         """Long runs of plain data are read at the speed of C."""
@@ -260,8 +264,11 @@ def _settings_of(owner: Any) -> set[str]:
     named = {k: x for k, x in attributes_of(owner).items() if type(k) is str}
     held = {k: x for k, x in named.items() if k[:1] != "_"}
     if is_module(owner):
+        classes = set(type(owner).__mro__).difference(imported_torch().nn.Module.__mro__)
+        if not all(map(is_own_code, classes)):
+            return {k for k in named if not _OF_TORCH.fullmatch(k)}
         plain = {k for k, x in held.items() if type(x) in _SETTINGS or callable(x)}
-        return plain - {"training"} | {"_modules", "_parameters", "_buffers", "config"}
+        return plain | {"_modules", "_parameters", "_buffers", "config"}
     if is_own_code(type(owner)):
         return set()
     is_namespace = is_a(owner, SimpleNamespace | Namespace)  # It has no code that could read it.
