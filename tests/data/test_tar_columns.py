@@ -1,6 +1,7 @@
 """Archives that hold different members of the same samples are not one corpus."""
 
 import io
+import random
 import tarfile
 
 import pytest
@@ -118,5 +119,24 @@ def test_large_sets_of_halves_need_a_choice_in_any_order(corpus, indexed, image,
         if shard == 120:
             assert indexed().records == 540
         pack(corpus / f"masks/{shard}.tar", "png", map(mask.format, (149 - shard, 299 - shard)))
+    with pytest.raises(UsageError, match="members of the same samples"):
+        indexed()
+
+
+@pytest.mark.parametrize(
+    ("key", "archives"),
+    [
+        (lambda word, at: f"{word}_scene{at // 20}_{at % 20:03}", 150),
+        (lambda word, at: f"{('lyon', 'oslo', 'rome')[at // 200]}_{at:04}_{word}", 6),
+    ],
+    ids=["scenes", "cities"],
+)
+def test_halves_are_found_though_only_one_is_packed_by_place(corpus, indexed, key, archives):
+    order, size = list(range(600)), 600 // archives
+    for folder, word in ("images", "img"), ("masks", "seg"):
+        for at in range(archives):
+            keys = [key(word, each) for each in order[at * size :][:size]]
+            pack(corpus / folder / f"{at:03}.tar", "png", keys)
+        random.Random(1).shuffle(order)
     with pytest.raises(UsageError, match="members of the same samples"):
         indexed()

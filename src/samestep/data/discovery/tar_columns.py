@@ -1,11 +1,12 @@
 """Finds archives that hold different members of the same samples, such as images and labels."""
 
 import os
+import re
 import tarfile
 from collections import Counter
 from collections.abc import Hashable, Iterable
 from contextlib import suppress
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from itertools import islice
 from string import digits
 from typing import NamedTuple
@@ -45,8 +46,11 @@ def check(selection: Selection, jobs: int) -> None:
     def extensions(files: tuple[str, ...]) -> set[str]:
         return {each for path in files for each in starts[path].extensions}
 
+    def name(path: str) -> Hashable:
+        return splits.words_of(selection.relative(path))
+
     def words(path: str) -> Hashable:
-        return splits.words_of(selection.relative(path)), starts[path].words
+        return name(path), starts[path].words
 
     @lru_cache(4 * splits.NEIGHBOURS)
     def held(files: tuple[str, ...], sought: frozenset[str]) -> set[str]:
@@ -71,7 +75,7 @@ def check(selection: Selection, jobs: int) -> None:
 
     for choice in selection.choices:
         files = [path for path in choice if starts[path].extensions]
-        for key in (lambda path: starts[path].extensions), words:
+        for key in (lambda path: starts[path].extensions), name, words:
             sets = tuple(splits.grouped(files, key))
             for one, other in splits.neighbours(sets):
                 if found := shared(one, other, sets):
@@ -86,11 +90,17 @@ class _Keys:
         self.whole, self._stems = keys, _stems(keys)
 
     def sample(self) -> list[str]:
-        forms = map(sorted, (self.whole, self._stems))
+        forms = map(sorted, (self.whole, self._stems, self._numbers))
         return [key for keys in forms for key in keys[:: 1 + len(keys) // SAMPLED_MEMBERS]]
 
     def among(self, sought: Iterable[str]) -> set[str]:
-        return {key for key in sought if key in self.whole or key in self._stems}
+        forms = self.whole, self._stems, self._numbers
+        return {key for key in sought if any(key in each for each in forms)}
+
+    @cached_property
+    def _numbers(self) -> set[str]:
+        """Unlike stems, these do not depend on which keys lie together."""
+        return {" ".join(re.findall(r"\d+", key)) for key in self.whole} - {""}
 
     def paired(self, other: "_Keys") -> set[str]:
         """Any two numbered series have some keys in common, so none count below nine in ten."""
