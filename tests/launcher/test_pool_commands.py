@@ -1,6 +1,7 @@
 """Commands reach a pool through any of its machines, and say when they have not."""
 
 import os
+import shutil
 import signal
 
 import pytest
@@ -11,6 +12,7 @@ from samestep.core.messages.agents import StopRequest
 from samestep.launcher.run_folder import RunFolder
 from samestep.storage import pool_sets
 from samestep.storage.run_files import Note
+from tests.interface import small_jobs
 from tests.launcher.hosts import kill_all, network_of_this_process
 
 pytestmark = pytest.mark.slow
@@ -89,3 +91,17 @@ def test_a_resume_by_the_folder_is_refused_while_coordinators_hold_that(shell):
     coordinator.signal(signal.SIGTERM)
     coordinator.process.wait()
     shell.run(*resume)
+
+
+def test_a_pools_dir_that_goes_on_by_itself_fills_a_new_shared_folder(shell):
+    small_jobs.write(shell)
+    own = "--host", f"{network_of_this_process()}.1", "--dir", "m1", "--coordinators", 1
+    pool = "--pool", "1-1", "--checkpoint-dir", "shared", "--until", 4, "train.py"
+    shell.run("launch", *own, *pool, code=75)
+    small_jobs.run(
+        shell, "--checkpoint-dir", "other", "--until", 8, workers=1, folder="m1", code=75
+    )
+    shutil.rmtree(shell.folder / "shared")
+    assert shell.run("status", "--dir", "other", "--json").json["step"] == 8
+    ended = small_jobs.run(shell, "--checkpoint-dir", "other", workers=1, folder="empty")
+    assert small_jobs.result(ended) == 12

@@ -119,6 +119,7 @@ def serve(
             remembered=remembered,
             former=former,
             launched=launched,
+            by_pool=bool(launch and launch.own_set),
         )
         is_by_hand = not launched and len(coordinators) > 1
         coordinator = Coordinator(

@@ -61,6 +61,7 @@ class SharedFolder:
         remembered: bool,
         former: Location | None = None,
         launched: bool = False,
+        by_pool: bool = False,
     ) -> None:
         """With `remembered`, `given` is from an earlier run, and the ledger may name a later.
 
@@ -68,7 +69,7 @@ class SharedFolder:
         """
         self.former = former
         self.home = own.parent if launched else own  # The --dir that the user has given.
-        self.own_set = pool_sets.own_set(self.home).number
+        self._own_set, self._by_pool = pool_sets.own_set(self.home), by_pool
         # Of the run that last got further: its entry, and how many came before its folder was used.
         self.last_run: Run | None = None
         self.before_folder = self._before_view_folder = 0
@@ -140,10 +141,17 @@ class SharedFolder:
             )
         return given  # Machines may mount one folder at different paths.
 
+    def set_in(self, folder: Location) -> int | None:
+        """The set whose history it writes there. A --dir may outlive its pool. It may block."""
+        number, name, _ = self._own_set
+        if number is None or self._by_pool or pool_sets.has_had(folder, number, name):
+            return number
+        return None
+
     def tenancy(self, folder: Location) -> Tenancy:
         if folder not in self._tenancies:
             now, before, *_ = self._seats.lists
-            of_a_pool = self.own_set is not None
+            of_a_pool = self._own_set.number is not None
             new = Tenancy(folder, now, self.own, of_a_pool=of_a_pool, tokens=self._tokens)
             self._tenancies.setdefault(folder, new).rename(before, now)
         return self._tenancies[folder]
@@ -478,7 +486,7 @@ class SharedHistory:
                 self._ledger,
                 job=lambda: history.job,
                 check=self._require_token,
-                own_set=self._shared.own_set,
+                own_set=await on_a_thread(partial(self._shared.set_in, folder)),
                 tenure=self._shared.tenancy(folder).tenure,
             )
             self._archivist = self._archivist or found
