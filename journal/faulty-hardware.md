@@ -87,7 +87,6 @@ A number that was computed once is as plausible wrong as right, so only a second
 | No piece is compared with `copies=1` | Each update, as `copies=2` does |
 | A flip reaches a commit between two comparisons | Every rank's digest of the whole state, before every commit. The job does exit 4, and its fork is right |
 | The faulty machine is lost before it is found | All steps since the last comparison, at every loss of a machine |
-| It returns with a new host name and a new address | In each newcomer's review, all steps in doubt of every machine that has ever left |
 | An evaluation by a machine with wrong slots | The evaluation |
 | Two machines err alike | The slot or the update, on five machines |
 

@@ -21,6 +21,7 @@ from samestep.protocol.audit_plan import pairs
 from samestep.protocol.audit_record import AuditRecord
 from samestep.protocol.layout import MachineLayout
 from samestep.protocol.leader.verdicts import by_slot, has_passed, weigh
+from tests.open.expected import expect, open_bug
 
 
 def view_of(workers):
@@ -104,7 +105,7 @@ def test_a_machine_is_sound_only_up_to_its_last_32_audits():
 
 @pytest.mark.parametrize(
     ("name", "ip", "sound_at"),
-    [("a", "1", 89), ("a", "1{}", 89), ("a{}", "1", 89), ("a{}", "1{}", 350)],
+    [("a", "1", 89), ("a", "1{}", 89), ("a{}", "1", 89), ("a{}", "1{}", 89)],
 )
 def test_a_machine_with_a_new_home_keeps_the_audits_of_its_host(name, ip, sound_at):
     record, other = AuditRecord(), Machine(1, "2:7400", 1, "b:/run")
@@ -114,6 +115,17 @@ def test_a_machine_with_a_new_home_keeps_the_audits_of_its_host(name, ip, sound_
             record.apply(replace(view_of([]), machines=(machine, other)))
         record.apply(commit(step, (5, 5) if step % 10 == 9 else ()))
     assert (record.sound_at_of(machine), record.sound_at_of(other)) == (sound_at, 89)
+
+
+@open_bug("new-host-forgets-steps-in-doubt")
+def test_a_machine_that_returns_after_its_place_was_filled_keeps_its_steps_in_doubt():
+    stays, leaves, spare, back = (Machine(x, f"{x}:7400", 1, f"{x}:/run") for x in range(4))
+    record = AuditRecord()
+    for step, machines in enumerate([(stays, leaves), (stays, spare), (stays, spare, back)]):
+        record.apply(replace(view_of([]), machines=machines))
+        record.apply(commit(step))
+    assert record.sound_at_of(spare) == 0
+    expect(record.sound_at_of(back) == 0)
 
 
 @pytest.mark.parametrize(("digest", "checked"), [(7, [0, 1, 2, 500, 1000]), (8, [*range(1100)])])

@@ -99,3 +99,45 @@ def test_a_resume_in_another_folder_keeps_a_machines_earlier_steps_in_doubt(shel
     halted = shell.run("run", "--dir", "run", *options, "--audit", 1, "train.py", code=4)
     assert "Step 3 is the first that is wrong" in halted.messages[-1]
     assert "fork RUN --at 3 " in halted.messages[-1]
+
+
+def test_a_suspect_that_returns_in_another_folder_is_not_taken_for_the_program(shell):
+    before = """
+    is_faulty = "/agent-1" in open(f"/proc/{os.getppid()}/cmdline").read()
+    is_wrong = lambda step: is_faulty and step in (3, 7, 12)
+    gradient = lambda part: {"g": np.ones(2) * (1 + is_wrong(part.step))}
+    """
+    write(shell, before=before, steps=14)
+    options = "--coordinators", 1, "--machines", 4, "--checkpoint-dir", "shared", *UNTIMED
+
+    def resumed(folder, audit, *more, code):
+        line = "run", "--dir", folder, *options, "--no-self-test", "--audit", audit
+        return shell.run(*line, *more, "train.py", code=code)
+
+    assert "had a wrong slot at step 3" in resumed("old", 1, "--until", 6, code=75).err
+    resumed("run", 0, "--until", 10, code=75)
+    assert "Step 7 is the first that is wrong" in resumed("run", 1, code=4).messages[-1]
+    shell.run("verify", "--dir", "run", code=1)
+
+
+def test_a_machine_with_a_new_name_and_address_keeps_its_earlier_steps_in_doubt(shell):
+    before = """
+    is_faulty = any(x in open(f"/proc/{os.getppid()}/cmdline").read() for x in ("host-3", "host-6"))
+    gradient = lambda part: {"g": np.ones(2) * (1 + (is_faulty and part.step in (3, 10)))}
+    """
+    write(shell, before=before)
+    address, shell.environment["SAMESTEP_SECRET"] = shell.address(), shell.secret
+    job = "--coordinators", address, "--checkpoint-dir", "shared"
+    coordinator = shell.start("coordinator", "--listen", address, "--dir", "c", *job)
+
+    def on_hosts(hosts, *more, code):
+        line = *job, "--machines", 3, "--no-self-test", *UNTIMED, *more, "train.py"
+        own = (("--dir", f"host-{x}", "--listen", f"127.0.0.{x}:0") for x in hosts)
+        agents = [shell.start("agent", *each, *line) for each in own]
+        return "".join(each.ends_with(code).err for each in agents)
+
+    on_hosts((2, 3, 4), "--until", 8, code=75)
+    shell.run("resume", "--coordinators", address)
+    assert "Step 3 is the first that is wrong" in on_hosts((5, 6, 7), "--audit", 1, code=4)
+    coordinator.process.kill()
+    shell.until(lambda: not shell.processes())

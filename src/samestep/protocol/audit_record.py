@@ -101,7 +101,7 @@ class AuditRecord:
                 self._gone, self._inherited = defaultdict(set), {}
 
     def _hand_down(self, machines: tuple[Machine, ...]) -> None:
-        """A machine that arrives may be any that has left its host, under another home."""
+        """A machine that arrives may be any that has left, under another home."""
         old, new = _homes_by_host(self._machines), _homes_by_host(machines)
         for host, homes in old.items():
             self._gone[host] |= homes - new[host]
@@ -151,10 +151,10 @@ class AuditRecord:
 
 
 def _homes_by_host(machines: tuple[Machine, ...]) -> defaultdict[str, set[str]]:
-    """Each host is there twice, since it may come back with only its name or only its address."""
+    """A host may come back with its name, its address or neither. So "" stands for any host."""
     homes = defaultdict[str, set[str]](set)
     for machine in machines:
-        for host in filter(None, (host_name(machine), host_address(machine))):
+        for host in "", host_name(machine), host_address(machine):
             homes[host].add(machine.home)
     return homes
 

@@ -48,6 +48,7 @@ class SuspectRecord:
         self.failure = ""  # Why a review has failed. Only a fork gets past that.
         self._machines: tuple[Machine, ...] = ()
         self._found_among: tuple[Machine, ...] = ()  # Those at the last finding or tie.
+        self._company: dict[str, set[str]] = {}  # By a suspect's home, those seen beside it.
         self._run = 0
         self._view = self._found_in = 0  # The current view, and that of the last finding or tie.
 
@@ -96,6 +97,15 @@ class SuspectRecord:
     def doubts_holder(self) -> bool:
         return self.tie is not None or any(each.what is Wrong.PIECE for each in self.in_review)
 
+    def is_another(self, machine: Machine, finding: Finding) -> bool:
+        """Whether it is not that finding's machine, come back under another home.
+
+        It has been in a view with that one, or is reviewing its steps.
+        """
+        home = finding.machine.home
+        is_reviewer = finding in self.in_review
+        return machine.home != home and (is_reviewer or machine.home in self._company[home])
+
     def predates_review(self, view: int) -> bool:
         """Whether that view's workers could take the job past the review without making it."""
         return self.sound_at is not None and view <= self._found_in
@@ -108,6 +118,9 @@ class SuspectRecord:
                 self.in_review, self.tie = [], None
             case View():
                 self._view, self._machines = entry.number, entry.machines
+                homes = {each.home for each in entry.machines} if self.latest else set()
+                for home in homes & self.latest.keys():
+                    self._company[home] |= homes
             case Tie():
                 self.tie = entry
             case Finding():
@@ -115,6 +128,7 @@ class SuspectRecord:
                 for each in reversed(entry.each):  # The last in review is a whole entry.
                     home = each.machine.home
                     self.latest[home] = each
+                    self._company.setdefault(home, set()).update(x.home for x in self._machines)
                     self.counts[home] += 1
                     self.of_run.add(home)
                     self.kept_out.update([home] * each.is_final)

@@ -59,7 +59,8 @@ def convict(
     ranks = ranks or next(filter(None, seats), range(-1, 0))
     odd, own = odd_ranks or ranks, known.latest.get(machine.home)
     for other in known.latest.values():
-        if other is not own and other.what is what and other.rank in odd and not other.is_final:
+        is_again = other.what is what and other.rank in odd and not other.is_final
+        if is_again and known.is_another(machine, other):
             raise Acquittal(
                 f"{other.difference} Rank {other.rank} then went to another machine, and differed "
                 f"again at step {step}. So the cause is the program, and not the hardware. Mend "
