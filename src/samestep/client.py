@@ -39,6 +39,7 @@ from samestep.core.os_text import as_given
 from samestep.core.seats import Seats
 from samestep.protocol.leavers import Leavers
 from samestep.storage.claims import FolderClaim
+from samestep.storage.noted_addresses import are_vouched_for, not_vouched_for
 from samestep.storage.pool_sets import last_halt, latest, take_back_resume
 from samestep.storage.run_files import RunFiles
 from samestep.storage.tenancy import tenants
@@ -546,11 +547,21 @@ class Target:
             # And one that follows a launch has yet to name its own secret.
             is_over = note.ended_with and not (note.launched or file)
             addresses = [] if is_over or self.folder.is_copied(note) else note.coordinators
-            with closing(Client(addresses, read_secret(file) if addresses else b"")) as client:
+            secret = read_secret(file) if addresses else b""
+            may_prove = partial(are_vouched_for, self.folder.path, addresses, secret)
+            is_own = not addresses or may_prove()
+            # Any secret serves to show that nothing listens there, as after a kill.
+            with closing(Client(addresses, secret if is_own else os.urandom(32))) as client:
                 asking = asyncio.ensure_future(ask(client, give_up - time.monotonic()))
                 # During the wait the run may end, or a new run may begin on other ports.
                 while self.folder.live and self.folder.note() == note:
                     if (await asyncio.wait([asking], timeout=_REPEAT_S / 4))[0]:
-                        return None if self._is_gone(asking.exception()) else asking.result()
+                        if self._is_gone(asking.exception()):
+                            return None
+                        if not is_own:
+                            raise not_vouched_for(self.folder.path, addresses)
+                        return asking.result()
+                    if not is_own and may_prove():  # A launcher has come.
+                        break
                 asking.cancel()
         return None

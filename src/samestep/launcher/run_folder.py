@@ -17,11 +17,13 @@ from samestep.core.seats import Seats
 from samestep.protocol.history import History
 from samestep.storage import adoption, own_jobs
 from samestep.storage.ledger import most_advanced_log, read_log
+from samestep.storage.noted_addresses import vouch_for
 from samestep.storage.run_files import Note, RunFiles
 from samestep.system.atomic import replacing
 from samestep.system.lock import is_locked, lock_folder, show_lock
 from samestep.system.paths import Location, locate
 from samestep.system.trusted_files import open_no_link, refuse_links, require_own
+from samestep.transport.access import read_secret
 
 _LOCK_PATIENCE_S = 3.0  # The processes of a run that was killed take a moment to exit.
 
@@ -192,6 +194,9 @@ class RunFolder(RunFiles):
         note.ended_with = old.ended_with
         if note.launched:
             note.seats, note.hosts, note.former_name = old.seats, old.hosts, old.former_name
+            with suppress(OSError, UsageError):  # Commands then need to see the launcher's lock.
+                secret = read_secret(Path(note.secret_file) if note.secret_file else None)
+                vouch_for(self.path, note.coordinators, secret)
         self._write(note)
 
     def note_end(self, entries: int) -> None:

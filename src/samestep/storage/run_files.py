@@ -4,7 +4,7 @@ run.json         how to reach the coordinators, and where the shared checkpoint 
 secret           the job's secret, if `samestep run` made the folder
 coordinator-N/   a ledger
 agent-N/         checkpoints
-.lock/           what the run's processes hold locked
+.lock/           what the run's processes hold locked, and the marks of `noted_addresses.py`
 logs/            what each rank and each agent has printed
 
 The folder may instead be a single coordinator's, or a shared checkpoint folder. A fork's folder is

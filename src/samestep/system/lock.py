@@ -54,6 +54,10 @@ def lock_folder(
     return descriptor
 
 
+def private_folder(folder: Path) -> Path:
+    return folder / _PRIVATE
+
+
 def make_lock(folder: Path) -> None:
     """From now on, no lock on the folder itself is taken for that of an earlier release's job."""
     folder.mkdir(parents=True, exist_ok=True)
