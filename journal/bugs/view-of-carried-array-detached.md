@@ -8,10 +8,15 @@ the rest of that epoch stayed 0 in `blocks`, with exit 0.
 **Cause.** The encoder kept a view only if it had already written the base, or the program had that when its loop began. Variables are written before the new items of a list.
 
 **Fix.** A save notes the memory of each array and tensor that it writes out. If one lies within another, it searches again, and writes that one as a view (`views.py`).
-Addresses also show the views that name no such base, as after `reshape`, `detach` or `numpy`. The format is as it was.
+Addresses also show the views that name no such base, as after `reshape`, `detach` or `numpy`.
 
-**Cost.** A checkpoint with such a view takes two searches. That was not timed.
+- Views that overlap, and lie in no carried array, get a new host that spans them.
+- A view may hold objects, be trained, or have attributes.
+- The host may be an array that the program began with. While that is unchanged it is not saved, so the view's values are. The view is then made only if the new process has those values there, since a program may make its array from `job.first_step`.
 
-**Not covered,** by a reading of the code: views that overlap while no carried array in one piece holds both, views of arrays of objects, and a view that is trained or has attributes.
+**Cost.** Three new kinds of node. A checkpoint with such a view takes two searches: 0.30 s of CPU for 0.29 s, with 64 MB. Beside 100,000 small arrays, any checkpoint that holds a new array takes 1.9 s for 1.1 s. These are single runs on a busy host.
+Views with gaps that overlap are saved with those gaps. None of it has run on a GPU.
 
-**Tests.** `tests/interface/test_carried_arrays.py`, and six kinds of view in `tests/state/test_whole_restore.py`.
+**What is left** is [two kinds of view of objects](view-of-carried-array-detached-rest.md).
+
+**Tests.** `tests/interface/test_carried_arrays.py`, and the views in `tests/state/test_whole_restore.py`.

@@ -94,8 +94,53 @@ KEPT = {
             ("torch.zeros(2, 3)", "[:, 1]"),
             ("torch.zeros(2, 3)", ".detach()"),
             ("torch.zeros(2, 3)", ".numpy()[1]"),
+            ("numpy.zeros((2, 3), object)", "[::-1, 1]"),
+            ("torch.nn.Parameter(torch.zeros(2, 3))", ".data"),
+            ("torch.zeros(2, 3, requires_grad=True)", ".detach()[1]"),
         ]
     },
+    **{
+        f"the view {view} of the program's first {made}": (
+            made.partition(".")[0],
+            f"import {made.partition('.')[0]}; x = {made}",
+            f"if n == 0: a = x{view}\nif n > 3: a[n % 2] += n\nsee(x.tolist(), a.tolist())",
+        )
+        for made, view in [
+            ("numpy.zeros(6).reshape(2, 3)", "[1]"),
+            ("numpy.zeros((2, 3), object)", "[:, 1]"),
+            ("numpy.arange(24).reshape(2, 3, 4)", "[:, 1:, 1:].T"),
+            ("numpy.zeros((3, 4))[::-1, :2]", "[1]"),
+            ("torch.zeros(2, 3, 4).permute(1, 0, 2)", "[1]"),
+            ("torch.zeros(6).view(2, 3)", "[1]"),
+            ("torch.zeros(2, 3)", ".numpy()[1]"),
+        ]
+    },
+    **{
+        f"the overlapping views {views} in {library}": (
+            library,
+            f"import {library}; split = lambda x: ({views})",
+            f"if n == 0: a, b, c = split({library}.zeros(12))\n"
+            "a[n % 3] += n; c[0] += 1; see(a.tolist(), b.tolist(), c.tolist())",
+        )
+        for library in ("numpy", "torch")
+        for views in ("x[:6], x[1:], x[2:4]", "x[::4], x[::2], x[1::2]")
+    },
+    "a view of an item of a long list": (
+        "numpy",
+        "x = [*range(60_000), np.zeros(4)]",
+        "if n == 0: a = x[-1][1:]\nif n > 3: a[0] += n\nsee(n, x[-1], a)",
+    ),
+    "a view into the gaps of another": (
+        "numpy",
+        "t = types.SimpleNamespace(all=np.zeros((3, 2)), samestep_scratch=True); x = t.all[:, 0]",
+        "if n == 0: a = t.all[:2, 1]\na += n; x += 1; see(x, a)",
+    ),
+    "trained views of a new tensor": (
+        "torch",
+        "import torch",
+        "if n == 0: x = torch.ones(4); a = torch.nn.Parameter(x[1:3]); b = x[:2]; b.note = 1\n"
+        "(a * a).sum().backward(); x += 1; see(a, a.grad, b, b.note)",
+    ),
     "a comprehension's namesake": ("numpy", "k = 0", "[k for k in 'ab']; k += 1; see(k)"),
     "read only by a handler": (
         "numpy",
@@ -109,6 +154,17 @@ KEPT = {
 def test_it_is_restored(program, case):
     pytest.importorskip(KEPT[case][0])
     program.write(*KEPT[case][1:]).assert_resumes()
+
+
+@pytest.mark.parametrize("rows", ["[job.first_step:]", "[::-1 if job.first_step else 1].copy()"])
+def test_a_view_of_an_array_that_a_resume_makes_otherwise_keeps_its_values(program, rows):
+    joined = f"x = np.arange(18){rows}.reshape(-1, 1)"
+    program.write("", "if n == 0: a = x[1]\nsee(n, a.tolist())", joined=joined).assert_resumes()
+
+
+def test_two_columns_of_a_dropped_array_are_saved_without_it(program):
+    inside = "a, b = np.ones((100, 1000)).T[:2]"
+    assert 1600 < len(program.write("a = b = 0", "see(a, b)\n" + inside).run().data[8]) < 3000
 
 
 def test_a_table_that_is_only_read_is_not_carried(program):
@@ -169,6 +225,20 @@ def test_a_new_rank_gets_the_place_behind_a_bar_that_only_one_shows(program):
     ranks = [program.run(rank=rank) for rank in (0, 1)]
     new = program.run(ranks[0], 3, saved=[each.data[3] for each in ranks], rank=2)
     assert new.seen == {n: x for n, x in ranks[0].seen.items() if n >= 3}
+
+
+@pytest.mark.parametrize("holder", [0, 1])
+@pytest.mark.parametrize("view", ["", "[:1]"])
+@pytest.mark.parametrize("value", ["n", "n + job.rank"])
+def test_a_new_rank_gets_a_list_that_is_common_though_one_rank_holds_an_item(
+    program, holder, view, value
+):
+    holds = f"if (job.rank, n) == ({holder}, 1): best = x[-1]{view}"
+    program.write("best = None; x = []", f"x.append(np.full(2, {value}))\n{holds}\nsee(x, best)")
+    ranks = [program.run(rank=rank, size=2) for rank in (0, 1)]
+    new = program.run(ranks[0], 3, saved=[each.data[3] for each in ranks], rank=2, size=3)
+    rows = range(9) if value == "n" else range(5, 11)
+    assert new.seen[8] == [repr(([np.full(2, each) for each in rows], None))]
 
 
 NAMED = {

@@ -32,6 +32,7 @@ from samestep.state.outside.merging import Base, Bases
 from samestep.state.outside.parts import containers, objects, process, running
 from samestep.state.outside.parts.base import (
     CANNOT_BE_SET,
+    CONTENT,
     PLACE,
     Elements,
     Items,
@@ -44,7 +45,7 @@ from samestep.state.outside.plain import Node
 from samestep.state.outside.roots import Root
 from samestep.state.outside.samples import Sampler
 from samestep.state.outside.titles import Title
-from samestep.state.outside.views import Hosts, hosts_among
+from samestep.state.outside.views import Hosts, arrays_among, hosts_among
 
 _ARRAYS = containers.Array, containers.Tensor
 
@@ -135,6 +136,7 @@ class Search:
         self._changed: deque[tuple[Visit, Parts, dict[str, Any]]] = deque()
         self._todo: deque[Visit] = deque()
         self._reached: set[Known] = set()
+        self._arrays: list[Any] = []  # Those that the program had when its loop began.
 
     def run(self, roots: dict[str, Root], covered: set[int], read: Reads | None = None) -> None:
         """What `read` reaches is compared in full, even if the search is not `whole`."""
@@ -154,7 +156,8 @@ class Search:
 
     def hosts(self) -> Hosts:
         """The views that it has saved as copies. A search that is given them keeps them views."""
-        return hosts_among(self._encoder.copied)
+        firsts = ((each, self._sampler.readable(each)) for each in self._arrays)
+        return hosts_among(self._encoder.copied, firsts) if self._encoder.copied else {}
 
     def _reach(self, title: Title, key: str, steps: tuple[int, ...], value: Any) -> Path | None:
         """The path of a value that the census has. That value is then searched too."""
@@ -174,6 +177,8 @@ class Search:
                 for steps, leaf in leaves_of(item) or ():
                     self._reach(title, key, steps, leaf)
             return
+        if type(known.kind) in _ARRAYS and CONTENT in parts.values:
+            self._arrays.append(value)
         changed = {k: x for k, x in parts.values.items() if self._differs(visit, k, x)}
         if known.kind and known.kind.deletes:
             gone = (
@@ -224,6 +229,7 @@ class Search:
             differs = in_full and patiently(digest) != mark.digest
             if self._whole and not differs and (type(item) is Items or is_a(item, tuple)):
                 self._bulk.add((*known.path, key), item, inside)
+                self._arrays += arrays_among(inside.values())
             return differs
         except Exception:  # What cannot be compared is saved, or named.
             return True

@@ -16,8 +16,9 @@ from typing import Any
 
 import numpy as np
 from numpy.lib.array_utils import byte_bounds
+from numpy.lib.stride_tricks import as_strided
 
-from samestep.device.arrays import memory_at, view_in
+from samestep.device.arrays import copy_of, memory_at, view_in
 from samestep.state import generators
 from samestep.state.jax import values as jax
 from samestep.state.outside import functions
@@ -25,7 +26,7 @@ from samestep.state.outside.census import Path
 from samestep.state.outside.encoding import FUNCTION_FIELDS, NATIVE_BASES, loaded, native_base
 from samestep.state.outside.interpreter import CannotSave
 from samestep.state.outside.parts import QUEUES, iterators, kind_of
-from samestep.state.outside.parts.base import PLACE, Items, Members
+from samestep.state.outside.parts.base import PLACE, Elements, Items, Members
 from samestep.state.outside.parts.objects import set_attribute
 from samestep.state.outside.parts.running import Gone
 from samestep.state.outside.plain import Node, plain_value, raw_dtype
@@ -111,15 +112,18 @@ class Decoder:
                 return _frozen(self._value(kind), self._value(["items", *rest]))
             case ["array", content, axes]:
                 return _in_order(self._value(content), axes, lambda each: each.copy())
-            case ["tensor", content, axes, [on_device, is_parameter, is_trained], grad, attributes]:
-                copy = partial(tensor_copy, device=on_device)
-                value = _in_order(self._value(content), axes, copy).detach()
-                value = imported_torch().nn.Parameter(value, False) if is_parameter else value
-                value.requires_grad_(is_trained).grad = self._value(grad)
-                return self._with(value, attributes)
+            case ["tensor", content, axes, flags, grad, attributes]:
+                value = _in_order(self._value(content), axes, partial(tensor_copy, device=flags[0]))
+                return self._tensor(value, flags, grad, attributes)
+            case ["tensor_view", ["view", *_] as view, *rest]:
+                return self._tensor(self._new(view, key), *rest)
+            case ["object_view", base, shape, first, steps]:
+                return _view_of_objects(self._value(base), shape, first, steps)
             case ["view", base, is_tensor, dtype, shape, offset, strides]:
                 view = _view(self._value(base), raw_dtype(dtype), shape, offset, strides)
                 return tensor_on_storage(view) if is_tensor else view
+            case ["copy_or_view", copy, view]:
+                return self._view_if_equal(self._new(copy, key), view, key)
             case ["jax", content, detail]:
                 return jax.array_from(self._value(content), detail)
             case ["mapped", place]:
@@ -151,6 +155,26 @@ class Decoder:
             case ["blank", name, option, parts]:
                 return self._filled(_blank(name, self._value(option), list(parts)), parts)
         raise CannotSave
+
+    def _tensor(self, elements: Any, flags: list[bool], grad: Node, attributes: Any) -> Any:
+        value, (_, is_parameter, is_trained) = elements.detach(), flags
+        value = imported_torch().nn.Parameter(value, False) if is_parameter else value
+        value.requires_grad_(is_trained).grad = self._value(grad)
+        return self._with(value, attributes)
+
+    def _view_if_equal(self, copy: Any, node: Node, key: tuple[str, int]) -> Any:
+        """This process may have another array there, as after an edit."""
+        sampler = Sampler(self._saved)
+
+        def digest(value: Any) -> int:
+            array = sampler.readable(value)
+            in_order = array.copy() if array.dtype == object else copy_of(array, device=False)
+            return sampler.digest(Elements(in_order))
+
+        with suppress(Exception):  # Or no array at all.
+            if digest(view := self._new(node, key)) == digest(copy):
+                return view
+        return copy
 
     def _original_of(self, copy: Any, path: Path) -> Any:
         """This process may have other items there, as another rank's share of a data set has."""
@@ -228,3 +252,12 @@ def _view(base: Any, dtype: Any, shape: list[int], offset: int, strides: list[in
     is_one_piece = whole.flags.forc
     memory = whole.ravel("K").view(np.uint8) if is_one_piece else memory_at(low, high - low, whole)
     return view_in(memory, shape, dtype, offset, strides)
+
+
+def _view_of_objects(base: Any, shape: list[int], first: int, steps: list[int]) -> Any:
+    """It counts in items, so no file can make it begin within one."""
+    if not (isinstance(base, np.ndarray) and base.dtype == object and base.flags.forc):
+        raise CannotSave
+    view_in(np.empty(base.size, np.uint8), shape, np.dtype(np.uint8), first, steps)  # The bounds.
+    items = np.ndarray.view(base, np.ndarray).ravel("K")[first:]
+    return as_strided(items, shape, [each * base.itemsize for each in steps])

@@ -37,7 +37,7 @@ from samestep.state.outside.parts import (
     running,
     streams,
 )
-from samestep.state.outside.parts.base import BASES, UNREADABLE, Elements, Items
+from samestep.state.outside.parts.base import BASES, CONTENT, UNREADABLE, Elements, Items
 from samestep.state.outside.parts.tables import Cells, parts_of_table
 from samestep.state.outside.plain import AS_THEY_ARE, NOT_PLAIN, Node, dtype_node, plain_node
 from samestep.state.outside.recipes import STEP, recipe_of
@@ -81,12 +81,6 @@ def is_resource(value: Any) -> bool:
         return True
     is_of_logging = type(value).__module__ == "logging" and type(value) is not LogRecord
     return is_ours(value) or is_a(value, NO_DATA) or is_of_logging
-
-
-def _is_bare(tensor: Any) -> bool:
-    """Whether it is nothing but its elements, as a restored view is."""
-    is_trained = tensor.is_leaf and tensor.requires_grad
-    return type(tensor) is imported_torch().Tensor and not (is_trained or attributes_of(tensor))
 
 
 class Encoder:
@@ -304,12 +298,23 @@ class Encoder:
         return [*head, items, None if attributes is value else self._pairs(attributes), *layout]
 
     def _array(self, value: Any) -> list[Node]:
-        array, torch = self._sampler.readable(value), imported_torch()
+        array = self._sampler.readable(value)
         is_tensor = not is_a(value, np.ndarray)
         if not is_tensor and type(value) not in (np.ndarray, np.memmap):
             raise CannotSave
         if view := self._view(value, array if is_tensor else value):
             return view
+        host, _ = self._hosts.get(id(value), (None, None))
+        if host is None:
+            return self._copy(value, array)
+        known = self._census.find(host, self._saved)
+        path, whole = known.path if known else self._in_bulk(host), self._sampler.readable(host)
+        if path is None or (known and CONTENT in known.carried):
+            return self._placed(value, array, self._node(host), whole)
+        copy = self._copy(value, array)  # The host is not saved, and may differ in a new process.
+        return ["copy_or_view", copy, self._placed(value, array, ["first", path], whole)]
+
+    def _copy(self, value: Any, array: Any) -> list[Node]:
         if type(value) is np.memmap and is_a(value.base, mmap) and value.mode == "r":
             order = "C" if value.flags.c_contiguous else "F"
             place = str(value.filename), value.dtype, "r", value.offset, value.shape, order
@@ -317,17 +322,19 @@ class Encoder:
         content = self._elements(array)
         self.copied.append((value, array))
         axes = sorted(range(array.ndim), key=lambda axis: -abs(array.strides[axis]))
-        if not is_tensor:
+        if is_a(value, np.ndarray):
             return ["array", content, axes]
-        # The graph behind a tensor is of no use after its step, so only its values are kept.
-        is_trained = value.is_leaf and value.requires_grad
-        added = {key: x for key, x in attributes_of(value).items() if key[:1] != "_"}
-        flags = [not value.is_cpu, type(value) is torch.nn.Parameter, is_trained]
-        gradient = self._node(value.grad if is_trained else None)
-        return ["tensor", content, axes, flags, gradient, self._pairs(added)]
+        return ["tensor", content, axes, *self._beside_elements(value)]
+
+    def _beside_elements(self, tensor: Any) -> list[Any]:
+        """The graph behind a tensor is of no use after its step, so it is left out."""
+        is_trained = tensor.is_leaf and tensor.requires_grad
+        added = {key: x for key, x in attributes_of(tensor).items() if key[:1] != "_"}
+        flags = [not tensor.is_cpu, type(tensor) is imported_torch().nn.Parameter, is_trained]
+        return [flags, self._node(tensor.grad if is_trained else None), self._pairs(added)]
 
     def _view(self, value: Any, array: Any) -> list[Node] | None:
-        """Of the state's memory, or of an array that is restored too."""
+        """Of the state's memory, or of a base that is restored too."""
         if array is None or not array.size or array.dtype.hasobject:
             return None
         is_tensor, (low, high) = not is_a(value, np.ndarray), byte_bounds(array)
@@ -335,27 +342,25 @@ class Encoder:
         if self._saved.has_address(low):
             bounds = ((name, *byte_bounds(each)) for name, each in self._saved.arrays.items())
             name = next(name for name, start, end in bounds if start <= low and high <= end)
-            node, whole = ["memory", name], self._saved.arrays[name]
-        elif base is not None and (id(base) in self._written or self._path_of(base)):
+            return self._placed(value, array, ["memory", name], self._saved.arrays[name])
+        if base is not None and (id(base) in self._written or self._path_of(base)):
             whole = self._sampler.readable(base) if is_tensor else base
-            if not is_a(whole, np.ndarray):
-                return None
-            node = self._node(base)
-        elif id(value) in self._hosts and (not is_tensor or _is_bare(value)):
-            host, _ = self._hosts[id(value)]
-            node, whole = self._node(host), self._sampler.readable(host)
-        else:
-            return None
-        offset = array.ctypes.data - byte_bounds(whole)[0]
-        return [
-            "view",
-            node,
-            is_tensor,
-            dtype_node(array.dtype),
-            array.shape,
-            offset,
-            array.strides,
-        ]
+            if is_a(whole, np.ndarray):
+                return self._placed(value, array, self._node(base), whole)
+        return None
+
+    def _placed(self, value: Any, array: Any, node: Node, whole: Any) -> list[Node]:
+        """As a view of what `node` makes, whose memory is `whole`."""
+        is_tensor, offset = not is_a(value, np.ndarray), array.ctypes.data - byte_bounds(whole)[0]
+        if array.dtype == object:
+            steps = [each // array.itemsize for each in array.strides]
+            return ["object_view", node, array.shape, offset // array.itemsize, steps]
+        layout = dtype_node(array.dtype), array.shape, offset, array.strides
+        view = ["view", node, is_tensor, *layout]
+        if not is_tensor:
+            return view
+        flags, gradient, added = self._beside_elements(value)
+        return ["tensor_view", view, flags, gradient, added] if any(flags[1:]) or added else view
 
     def _elements(self, array: Any) -> Node:
         if array is None:

@@ -88,6 +88,10 @@ class Numbers:
                 return not attributes and self._each(content, grad)
             case ["view", base, _, dtype, *_]:
                 return self._fits(base) and _is_numeric(raw_dtype(dtype))
+            case ["tensor_view", ["view", *_] as view, _, grad, attributes]:
+                return not attributes and self._makes_numbers(view) and self._fits(grad)
+            case ["copy_or_view", copy, view]:
+                return self._makes_numbers(copy) and self._makes_numbers(view)
             case ["iter" | "reversed", source, index]:
                 return self._each(source, index)
             case ["blank", str(name), None, {**parts}] if name in _WRAPPERS:

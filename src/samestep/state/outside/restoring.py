@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from samestep.core.carried import NOTHING_SINCE
 from samestep.core.errors import DataError
 from samestep.state import generators
+from samestep.state.outside.aliases import alike_but_for_aliases
 from samestep.state.outside.census import Census, Known, Path, parts_of
 from samestep.state.outside.changes import Change, has_place
 from samestep.state.outside.decoding import Decoder
@@ -38,11 +39,12 @@ class Load(msgspec.Struct, array_like=True):
     borrowed: list[str] = []  # The names that it took from other ranks, and has not changed since.
     seal: bytes = b""  # Of all that comes before it, so it stays last. See `system.seals`.
 
-    def by_name(self) -> dict[str, list[Change]]:
-        found = defaultdict(list)
-        for change in self.changes:
-            found[change.name].append(change)
-        return found
+
+def _by_name(changes: list[Change]) -> dict[str, list[Change]]:
+    found = defaultdict(list)
+    for change in changes:
+        found[change.name].append(change)
+    return found
 
 
 def is_load(data: bytes) -> bool:
@@ -115,9 +117,9 @@ def share_of(
         return Share(own.changes, [], [], since, own.unsaved, own.left, own.program, own.borrowed)
     whole = list({bytes(given[at]): None for at, each in heads.items() if each == since})
     first = read_load(whole[0])
-    agreed, names = first.by_name(), {x.name for x in first.changes if not x.is_quiet}
+    agreed, names = _by_name(first.changes), {x.name for x in first.changes if not x.is_quiet}
     for other in map(read_load, whole[1:]):
-        theirs = other.by_name()
+        theirs = _by_name(other.changes)
         agreed = {
             name: x
             for name, x in agreed.items()
@@ -125,10 +127,13 @@ def share_of(
             if _values(x) == _values(theirs[name]) or any_will_do([x, theirs[name]])
         }
         names.update(change.name for change in other.changes if not change.is_quiet)
-    agreed = {name: x for name, x in agreed.items() if not _is_a_share(x)}
+    common = [change for change in first.changes if change.name in agreed]
+    if names - agreed.keys() and any(b"same" in each for each in whole):
+        common += alike_but_for_aliases([read_load(each).changes for each in whole], agreed)
+    agreed = {name: x for name, x in _by_name(common).items() if not _is_a_share(x)}
     return Share(
         [],
-        [change for change in first.changes if change.name in agreed],
+        [change for change in common if change.name in agreed],
         sorted(names - agreed.keys()),
         since,
         first.unsaved,
