@@ -109,6 +109,39 @@ def test_a_fork_whose_last_update_came_out_otherwise_is_refused(shell):
     assert advised_fork(shell, 10) < 10
 
 
+def crash_with_a_rate(shell, *, resumed_with="1"):
+    """No result depends on the updates that use it, and no state is recorded after them."""
+    before = f"""
+        {LARGE}
+        rate = int(os.environ.get("RATE", 0))
+        others = os.getenv("WORLD_SIZE"), os.getenv("HUB_TOKEN")
+        os.environ["MARK"] = str(os.getpid())
+    """
+    write(shell, before=before, loop="state['average'] += rate * (n >= 9); assert n < 10")
+    shell.environment |= {"RATE": "1", "HUB_TOKEN": "old"}
+    run(shell, "--until", 4, code=75)
+    shell.environment["RATE"] = resumed_with
+    run(shell, code=1)
+
+
+def test_a_fork_that_no_state_can_check_needs_the_jobs_variables(shell):
+    crash_with_a_rate(shell)
+    del shell.environment["RATE"]
+    refused = shell.run("fork", "run", "--at", 10, "--dir", "fork", code=2)
+    assert "RATE" in refused.err
+    (earlier,) = re.findall(r"`samestep fork RUN --at (\d+)", refused.err)
+    shell.run("fork", "run", "--at", earlier, "--dir", "fork")
+    assert average(shell, "fork", int(earlier)) == 0
+
+
+@pytest.mark.parametrize("rate", ["1", "2"])
+def test_it_needs_only_those_that_the_step_had_and_no_credential(shell, rate):
+    crash_with_a_rate(shell, resumed_with=rate)
+    shell.environment |= {"HUB_TOKEN": "new", "UNNAMED": "1"}
+    shell.run("fork", "run", "--at", 10, "--dir", "fork", "--workers", 1)
+    assert average(shell, "fork", 10) == int(rate)
+
+
 @pytest.mark.parametrize("at", [20, 25])
 def test_a_later_step_that_cannot_be_repeated_does_not_keep_the_job_from_a_fork(shell, at):
     glitch = "os.path.exists('glitch') and state['w'][0] == 25"
