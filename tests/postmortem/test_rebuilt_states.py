@@ -109,6 +109,35 @@ def test_a_fork_whose_last_update_came_out_otherwise_is_refused(shell):
     assert advised_fork(shell, 10) < 10
 
 
+def edit_after_a_crash(shell, decay, crash=20):
+    """The edit commits step 11 first, and has made the state of that step by a replay."""
+    loop = "state['average'] = {} * state['average'] + n\n{}"
+    write(shell, before=LARGE, loop=loop.format(0.9, "assert n < 10"), steps=20)
+    run(shell, code=1)
+    write(shell, before=LARGE, loop=loop.format(decay, f"assert n < {crash}"), steps=20)
+    run(shell, code=int(crash < 20))
+    assert 11 not in status(shell)["checkpoints"]
+
+
+@pytest.mark.parametrize("crash", [15, 20])
+@pytest.mark.parametrize("at", [9, 11])
+def test_a_fork_up_to_an_edit_has_the_state_that_the_job_went_on_from(shell, at, crash):
+    edit_after_a_crash(shell, "(0.9 if n < 7 else 0.5)", crash)
+    (shell.folder / "train.py").write_text("raise SystemExit(1)")
+    shell.run("fork", "run", "--at", at, "--dir", "fork")
+    value = true_average(7)
+    for n in range(7, at):
+        value = 0.5 * value + n
+    assert average(shell, "fork", at) == value
+
+
+def test_a_state_after_an_edit_checks_a_fork_before_it(shell):
+    edit_after_a_crash(shell, decay="(0.9 - (n > 6) * os.path.exists('other'))")
+    (shell.folder / "other").touch()
+    refused = shell.run("fork", "run", "--at", 9, "--dir", "fork", code=4)
+    assert "'average' is not what it was" in refused.err
+
+
 def crash_with_a_rate(shell, *, resumed_with="1"):
     """No result depends on the updates that use it, and no state is recorded after them."""
     before = f"""

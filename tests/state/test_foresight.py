@@ -120,8 +120,23 @@ def test_a_callback_that_one_rank_has_counts_there(program):  # noqa: F811
 @pytest.mark.parametrize(
     ("test", "witnesses"), [("job.rank < 2", [2]), ("job.rank == 0", []), ("n % 2", [])]
 )
-def test_a_rank_that_skips_a_change_of_the_state_by_two_others_is_needed(program, test, witnesses):  # noqa: F811
-    program.write("", f"if n > 98 and {test}: state['w'] += 1")
+@pytest.mark.parametrize(
+    "change", ["state['w'] += 1", "box.lr = 0.5", "box.lr *= 0.5", "state['box'].lr = 0.5"]
+)
+def test_a_rank_that_skips_a_change_of_the_state_by_two_others_is_needed(
+    program,  # noqa: F811
+    test,
+    witnesses,
+    change,
+):
+    before = """
+    class Box:
+        def __init__(self): self.lr = 1.0
+        def state_dict(self): return {"lr": self.lr}
+        def load_state_dict(self, saved): self.lr = saved["lr"]
+    box = state["box"] = Box()
+    """
+    program.write(before, f"if n > 98 and {test}: {change}")
     assert [rank for rank in range(3) if foreseen(program, rank)] == witnesses
 
 

@@ -103,7 +103,7 @@ def create_fork(
                 f"{fork_before(ledger.history, at)}."
             )
             with rerun_to(
-                at, files, ledger, script, workers, trust=trust, refusal=refusal
+                at, files, ledger, script, workers, trust=trust, as_resumed=True, refusal=refusal
             ) as rebuilt:
                 if not rebuilt.same_program and at and ledger.state(at) is None:
                     own = rebuilt.checked and own_state(at, files, ledger, workers, trust=trust)
@@ -141,7 +141,7 @@ def _require_state(ledger: LedgerReader, at: int, rebuilt: Rerun, own: int | Non
     """An edit can change a value that is gone again by the next state that the ledger has."""
     if own is None:
         history, now = ledger.history, rebuilt.files.history().last_recorded
-        was = ledger.in_force(Start, at - 1)
+        was = rebuilt.start
         changes = "; ".join(changes_between(was, now or was, history.written))
         ways = range(at, history.origin - 1, -1), range(at, history.cursor + 1)
         near = [str(x) for way in ways for x in islice(filter(ledger.state, way), 1)]
@@ -157,7 +157,7 @@ def _require_state(ledger: LedgerReader, at: int, rebuilt: Rerun, own: int | Non
 
 def _require_variables(ledger: LedgerReader, at: int, rebuilt: Rerun) -> None:
     """No state can show whether the last updates have used them. Up to 0.5, none was recorded."""
-    was, now = ledger.in_force(Start, at - 1), rebuilt.files.history().last_recorded
+    was, now = rebuilt.start, rebuilt.files.history().last_recorded
     theirs, ours = (each.setup.get(VARIABLES, {}) for each in (was, now or was))
     if names := [name for name, digest in theirs.items() if ours.get(name, digest) != digest]:
         raise UsageError(

@@ -79,23 +79,35 @@ def refuse_parents_steps(ledger: LedgerReader, step: int) -> None:
         )
 
 
-def _checked_at(ledger: LedgerReader, stop: int) -> int:
-    """How far a rerun must go to check the state of `stop`: to the next that the ledger has.
+class _Course(NamedTuple):
+    stop: int  # The step whose state is wanted.
+    end: int  # How far the rerun goes, to check that state.
+    by: int  # The step whose program it runs.
+
+
+def _course_to(ledger: LedgerReader, stop: int, *, as_resumed: bool) -> _Course:
+    """It goes as far as the next state that the ledger has.
 
     If the program's steps end before there is one, their results are all that can be compared.
     """
-    start, end = ledger.in_force(Start, max(stop - 1, 0)).program, stop
+    by, end = max(stop - 1, 0), stop
+    replaying = {step for step, _, view in ledger.programs() if as_resumed and view.start < stop}
     while 0 < end < ledger.history.cursor and ledger.state(end) is None:
-        if ledger.commit(end).state_sample or ledger.in_force(Start, end).program != start:
+        if ledger.commit(end).state_sample:
             break  # Version 0.2 recorded a sample in place of the state.
+        if end in replaying:
+            by = end
+        elif ledger.in_force(Start, end).program != ledger.in_force(Start, by).program:
+            break
         end += 1
-    return end
+    return _Course(stop, end, by)
 
 
 class Rerun(NamedTuple):
     files: RunFiles  # A job with the checkpoint that was asked for.
     checked: bool  # Whether it came to a state that the ledger has.
     same_program: bool
+    start: Start  # That of the job's program for which it stands.
 
     def state(self, step: int) -> int | None:
         """That of its checkpoint, as `StateCheck.whole`."""
@@ -114,6 +126,7 @@ def rerun_to(
     trust: bool,
     first: int | None = None,
     own_inputs: bool = False,
+    as_resumed: bool = False,
     refusal: str = "",
 ) -> Iterator[Rerun]:
     """Reruns step `stop - 1`, and all that leads to it. Yields a job with a checkpoint of `stop`.
@@ -123,10 +136,13 @@ def rerun_to(
     With a `refusal`, a later step that gives other bits is a failure too, and that text is added.
     It starts from the newest checkpoint that allows this, or the newest up to step `first`.
     With no `script`, each step is run by the program that the job had then.
+    With `as_resumed`, it is the last one that ran them before a state was recorded, as an edit
+    does when it takes the job over. The job went on from that program's state.
     With `own_inputs`, that program also reads the settings that it read then, if they were kept.
     Without `trust`, a job that this user has not run may not choose any code.
     """
-    since = None if script else takeover_step(files, ledger, stop - 1)
+    course = _course_to(ledger, stop, as_resumed=as_resumed)
+    since = None if script or not stop else takeover_step(files, ledger, course.by)
     with ExitStack() as stack:
         earlier = None
         if since is not None:
@@ -135,7 +151,7 @@ def rerun_to(
         run = partial(
             _run, files, ledger, script, workers, first, earlier, trust=trust, own_inputs=own_inputs
         )
-        yield stack.enter_context(_checked_rerun(run, ledger, stop, refusal))
+        yield stack.enter_context(_checked_rerun(run, ledger, course, refusal))
 
 
 def own_state(
@@ -146,7 +162,9 @@ def own_state(
         f"samestep: rebuilding step {step} with the job's own program, to compare", file=sys.stderr
     )
     try:
-        with rerun_to(step, files, ledger, None, workers, trust=trust, own_inputs=True) as own:
+        with rerun_to(
+            step, files, ledger, None, workers, trust=trust, own_inputs=True, as_resumed=True
+        ) as own:
             return own.state(step) if own.same_program and own.checked else None
     except UsageError as error:
         print(f"samestep: {error}", file=sys.stderr)
@@ -158,17 +176,18 @@ def own_state(
 
 @contextmanager
 def _checked_rerun(
-    run: Callable[[Path, int, int], RunResult], ledger: LedgerReader, stop: int, refusal: str
+    run: Callable[[Path, _Course], RunResult], ledger: LedgerReader, course: _Course, refusal: str
 ) -> Iterator[Rerun]:
-    for end in _checked_at(ledger, stop), stop:
+    stop, was = course.stop, ledger.in_force(Start, course.by)
+    for end in course.end, stop:
         with TemporaryDirectory(prefix="samestep-") as name:
-            result = run(Path(name), stop, end)
+            result = run(Path(name), course._replace(end=end))
             done = RunFiles(Path(name))
-            was, now = ledger.in_force(Start, max(stop - 1, 0)), done.history().last_recorded
+            now = done.history().last_recorded
             same = now is not None and _is_same_program(was, now, ledger.history.written)
             saved = any(at == stop for at, _ in done.checkpoints().paths())
             if result.code is Exit.STOPPED and saved:
-                yield Rerun(done, not stop or ledger.state(end) is not None, same)
+                yield Rerun(done, not stop or ledger.state(end) is not None, same, was)
                 return
         # The file is written once the steps before it have matched. If the later ones match too,
         # and the state after them does not, that speaks against it.
@@ -202,8 +221,7 @@ def _run(
     first: int | None,
     earlier: RunFiles | None,
     scratch: Path,
-    stop: int,
-    end: int,
+    course: _Course,
     *,
     trust: bool,
     own_inputs: bool,
@@ -212,8 +230,9 @@ def _run(
 
     `earlier` is a rerun whose last checkpoint it may begin from.
     """
+    stop, end, by = course
     step = max(stop - 1, 0)
-    start, view = ledger.in_force(Start, step), ledger.in_force(View, step)
+    start, view = ledger.in_force(Start, by), ledger.in_force(View, step)
     command, directory = list(map(as_given, start.command)), as_given(start.directory)
     if script and not Path(script[0]).is_file():
         raise UsageError(f"there is no script {script[0]}: name a Python file")
@@ -258,7 +277,7 @@ def _run(
             replay_from=step if first is None else first,
         )
         latest = latest_restore(RunFiles(scratch).history(), options.policy(1), ())
-        outdated = {at for at, since in ledger.history.outdated.items() if since < stop}
+        outdated = {at for at, since in ledger.history.outdated.items() if since <= by}
         first = _link_checkpoints(store, scratch, outdated, below=stop, latest=latest)
         print(f"samestep: {_work(ledger, range(first, end), options.workers)}", file=sys.stderr)
         return run_job(options, scratch, machines=1, spares=0, coordinators=1)

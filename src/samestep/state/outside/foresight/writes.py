@@ -138,7 +138,11 @@ class Foresight:
 
     def _changes_state(self, node: ast.AST) -> bool:
         match node:
-            case ast.AugAssign(changed) | ast.Subscript(changed, _, ast.Store()):
+            case (
+                ast.AugAssign(changed)
+                | ast.Subscript(changed, _, ast.Store())
+                | ast.Attribute(changed, _, ast.Store())
+            ):
                 return any(each.was_held for each in self._targets.of(changed))
         return False
 
