@@ -1,5 +1,6 @@
 """A state that a replay rebuilds between two recorded ones counts only once it is compared."""
 
+import csv
 import re
 import signal
 from functools import partial
@@ -78,6 +79,20 @@ def test_past_the_last_recorded_state_only_the_jobs_own_program_is_trusted(shell
     assert "unchecked" in shell.run("replay", "--dir", "run", "--step", 9).out
     refused = shell.run("run", "--dir", "run", "--until", 10, "train.py", code=2)
     assert "nothing can show" in refused.err and status(shell)["checkpoints"] == [0]
+
+
+def test_a_fork_has_the_metrics_that_its_parent_had_no_time_to_record(shell):
+    hold = "while n == 10 and not os.path.exists('go'): time.sleep(0.05)"
+    write(shell, loop=f"step.metrics['half'] = n + 0.5\n{hold}")
+    job = shell.start("run", "--dir", "run", "train.py")
+    shell.status_when(lambda now: now.committed_steps == 11)
+    job.signal(signal.SIGINT)
+    job.ends_with(130)
+    (shell.folder / "go").touch()
+    shell.run("fork", "run", "--at", 11, "--dir", "fork")
+    run(shell, folder="fork")
+    rows = csv.DictReader(shell.run("steps", "--csv", "--dir", "fork").out.splitlines())
+    assert [row["half"] for row in rows] == [str(n + 0.5) for n in range(12)]
 
 
 def test_a_fork_has_no_name_that_its_step_has_lost(shell):

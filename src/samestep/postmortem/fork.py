@@ -127,6 +127,8 @@ def create_fork(
         assert checkpoint is not None
         entry = replace(entry, doubts_modes=_doubts_modes(ledger, checkpoint, folder))
         names, metrics = ledger.history.names_of(at), entry.metrics.get(at - 1, {})
+        if at == ledger.history.cursor:  # The parent may have been killed before it recorded them.
+            metrics = metrics or checkpoint.metrics
         added.append(replace(checkpoint, names=names, metrics=metrics, late_metrics={}))
     entry = replace(entry, carried=_carried(ledger, at, added[0] if added else None))
     entry = replace(entry, collects=ledger.history.collects)

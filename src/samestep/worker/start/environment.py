@@ -17,7 +17,7 @@ from samestep.core.messages.agents import Findings
 from samestep.core.os_text import storable
 from samestep.core.setup import VARIABLES
 from samestep.device import cuda
-from samestep.state.outside.parts.process import _CREDENTIAL
+from samestep.state.outside.parts.process import is_credential
 from samestep.state.tensors import imported_torch
 from samestep.system.own_code import is_own_file
 from samestep.worker.start import restart
@@ -99,11 +99,7 @@ def named_variables(files: OwnFiles) -> dict[str, dict[str, int]]:
     Each digest is short, so that it tells little of a value that is a secret.
     """
     spelled = {b"".join(x).decode() for text in files.texts.values() for x in _READ.findall(text)}
-    names = sorted(
-        x
-        for x in spelled
-        if not (_OF_A_PLACE.fullmatch(x) or _CREDENTIAL.fullmatch(f"os.environ.{x}"))
-    )
+    names = sorted(x for x in spelled if not (_OF_A_PLACE.fullmatch(x) or is_credential(x)))
     digests = {name: digest_of(ascii(os.environ.get(name))) & 0xFFFF for name in names}
     return {VARIABLES: digests} if digests else {}
 
