@@ -1,9 +1,11 @@
-# spawned-generators-need-a-seal
+# Generators that were spawned from a list of seeds needed `--trust`
 
-Open. **Found by** an independent test, on real processes.
+**Found by** an independent test of the guard, on real processes. No release had it.
 
-**How it shows.** NumPy generators that were spawned from a list of seeds need `--trust` with a new home and secret.
+**How it showed.** A loop that drew from `default_rng([1, 2]).spawn(3)` exited 2 with a new home and secret.
 
-**Cause,** from reading. They share that list, and the guard refuses a repeated node. 0.5.0 resumed them.
+**Cause.** The generators share that list. The guard refused to repeat any part of a generator's state, since it might hold NumPy's texts.
 
-**No fix was finished, and it has no test.** It was found just before the release.
+**Fix.** A part that holds none may repeat. It costs nothing.
+
+**Test.** Two cases of `test_the_loops_own_numbers_need_no_seal`, in `tests/state/test_strangers_data.py`.

@@ -6,6 +6,9 @@
 
 **Cause.** The names in a ledger bear no seal. An evaluation's function can vouch for its keys, but a loop may log a name at one early step only.
 
-**Fix.** None was built. It needs a seal in the ledger, and a rule for the ledgers that have none. To drop unknown names would lose the user's own metrics.
+**Attempt.** One was built, which refused a name that the program's source does not spell. It kept the stranger's name out.
+But a user's own job that logs `f"top{n}"` in its first three steps then exited 2 with a new home, where today its callback gets all three. To drop such names would lose them.
+
+A seal in the ledger would spare a job that keeps its home or secret. It was not built. A job of 0.5.0, or one with neither, has nothing that a stranger's folder lacks.
 
 **Test.** An expected failure in `tests/open/test_strangers_folders.py`.

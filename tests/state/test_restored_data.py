@@ -50,7 +50,7 @@ class Job:
         if run.snapshot is not None:
             self.state.restore(run.snapshot)
         place = dict(rank=run.rank, size=run.size, step=run.first, program=run.program)
-        place["job"] = run.job
+        place["job"], place["declared"] = run.job, self.state.first_keys
         place["reads"] = lambda: reached_by(self.function)
         run.carried = Carried(values, run.saved, preamble=self.preamble, **place)
         for run.step in range(run.first, 9):

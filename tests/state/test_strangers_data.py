@@ -1,5 +1,7 @@
 """With no seal, a checkpoint supplies only numbers, and only where the loop writes them."""
 
+import logging
+
 import msgspec
 import pytest
 
@@ -50,6 +52,18 @@ class Meter:
         ("x = {'a': np.ones(2)}", "[each.fill(n + each[0]) for each in x.values()]; see(x)"),
         ("x = {'sum': 0}\ndef add(d, v): d['sum'] += v", "add(x, n); see(x)"),
         ("x = None", "x = {k: n for k in [*state][:2]} if n == 1 else x; see(x)"),
+        ("x = None; state['t'] = {'a': 1}", "x = [*state.values()][-1]; see(x)"),
+        ("x = None; state['t'] = {}", "x = state['t']; x[f'top{n}'] = n; see(x)"),
+        ("x = None", "x = state.setdefault('t', {}); x[f'top{n}'] = n; see(x)"),
+        (
+            "x = None; state['t'] = {'a': {}}",
+            "for k, x in state['t'].items(): x[f'{k}{n}'] = n; see(x)",
+        ),
+        ("x = None; state['t'] = [{}]", "t = state['t']; x = t[0]; x[f'top{n}'] = n; see(x)"),
+        ("x = None", "see(x); x = {f'top{n}': n}; state['log'].append(x)"),
+        ("x = None", "see(x); x = {f'top{n}': n}; state['last'] = x"),
+        ("x = {}", "state['log'].append(np.ones(1)); x[f'log.{n}'] = n; see(x)"),
+        ("x, tables = None, [{'a': 1}, {'b': 2}]", "x = tables[n % 2]; see(x)"),
         ("x = set()", "x.add(n); see(x)"),
         ("import array; x = array.array('d')", "x.append(n); see(x)"),
         ("import io; x = io.BytesIO(bytes(range(99)))", "see(x.read(1))"),
@@ -60,6 +74,11 @@ class Meter:
         ("x = np.random.Generator(np.random.MT19937(0))", "x = x.spawn(1)[0]; see(x.random())"),
         ("x = np.random.Generator(np.random.SFC64(0))", "see(x.random())"),
         ("x = np.random.Generator(np.random.PCG64DXSM([1, 2]))", "see(x.random())"),
+        ("x = np.random.default_rng([1, 2]).spawn(3)", "see([each.random() for each in x])"),
+        (
+            "x = None",
+            "x = (np.random.default_rng(k := [n, 1]), k) if n == 1 else x; see(x and x[1])",
+        ),
         ("x = random.Random(0)", "see(x.gauss())"),
         ("x = random.Random(0)", "x = random.Random(x.random()); see(x.random())"),
         ("x = itertools.cycle([1, 2, 3, 4])", "see(next(x))"),
@@ -111,6 +130,7 @@ DRAW = ["new", 1, "random", "Random", ["new", 0, *LIST, ["text"], {}]]
         (("args",), "total", 2),  # The loop writes another object's attribute of that name.
         ((), "limit", 2),
         ((), "(text)", 2),
+        ((), "(loops)text", 2),
         (("spare",), "(content)", ["items", [1]]),
         (("get", "x"), "(keys)", ["tuple", ["text"]]),
         (("get", "x"), "x", 1),
@@ -195,3 +215,65 @@ def test_no_text_enters_a_buffer_that_the_loop_fills(program, before, inside):
     program.write(before.replace("LETTERS", "'w' if 'w' in array.typecodes else 'u'"), inside)
     with pytest.raises(UsageError, match="`x`"):
         program.run(unbroken := program.run(), 3, saved=unsealed(unbroken))
+
+
+@pytest.mark.parametrize(
+    "theirs",
+    [
+        "state['text'] = np.ones(1); x['text'] = 1",
+        "state['table']['text'] = np.ones(1); x['table.text'] = 1",
+        "x = state['extra'] = {'text': 1}",
+        "x = state['x'] = {'text': 1}",
+        "x = state['extra'] = [{('text', 1): 1}]",
+        "table['text'] = 1; x = table",
+        "table['text'] = 1; x = holder",
+        "table['text'] = 1; x[0] = [table]",
+        "state['text'] = 1; x = state",
+    ],
+)
+def test_no_text_enters_by_way_of_the_state(program, theirs):
+    before = "x = {}; table = state['table'] = {}; holder = [table]"
+    unbroken = program.write(before, f"see(x)\nif n == 1: {theirs}").run()
+    program.write(before, "see(x, table, holder); x[n] = state['lr']; x = {**x}")
+    with pytest.raises(UsageError, match="`x"):
+        program.run(unbroken, 3, saved=unsealed(unbroken))
+
+
+@pytest.fixture
+def loggers(monkeypatch):
+    """Call it to have the loggers of a new process."""
+
+    def forget():
+        monkeypatch.setattr(logging.root.manager, "loggerDict", {})
+        return logging.root.manager.loggerDict
+
+    forget()
+    return forget
+
+
+LOG = "import logging; log = logging.getLogger('mine')"
+
+
+@pytest.mark.parametrize(
+    "logger", ["log", "logging.getLogger('late')", "logging.getLogger(__name__)"]
+)
+def test_a_level_that_the_loop_sets_needs_no_seal(program, loggers, logger):
+    unbroken = program.write(LOG, f"see({logger}.level); {logger}.setLevel(n)").run()
+    loggers()
+    assert program.run(unbroken, 3, saved=unsealed(unbroken)).seen[3] == unbroken.seen[3]
+
+
+@pytest.mark.parametrize("name", ["text", "text.log.count", "mine"])
+def test_a_loop_that_sets_no_level_gets_none(program, loggers, name):
+    unbroken = program.write(LOG, f"logging.getLogger({name!r}).setLevel(10)").run()
+    made = loggers()
+    program.write(LOG, "log.count = n").run(unbroken, 3, saved=unsealed(unbroken))
+    assert {key: each.level for key, each in made.items()} == {"mine": logging.NOTSET}
+
+
+def test_a_loop_that_sets_a_level_gets_no_logger_of_theirs(program, loggers):
+    unbroken = program.write(LOG, "logging.getLogger('text').setLevel(10)").run()
+    made = loggers()
+    with pytest.raises(UsageError, match=r"logging\.text"):
+        program.write(LOG, "log.setLevel(n)").run(unbroken, 3, saved=unsealed(unbroken))
+    assert [*made] == ["mine"]

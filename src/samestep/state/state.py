@@ -89,6 +89,9 @@ class State:
         # Training may add keys and grow arrays, so a snapshot's contents cannot show whether it
         # came from another program. How the state began can, so every snapshot carries that.
         self._declared = _outline(self.values, "")
+        dicts = (each for each in flat.mutable.values() if isinstance(each, dict))
+        self.first_keys = {key for each in dicts for key in each if type(key) is str}
+        self.first_keys.update(flat.arrays, flat.mutable, flat.code)
         self._attributes, self._settings = Attributes(flat), dict(flat.settings.values())
         self.memory, self._flags = Aliasing(flat, found), _gradient_flags(flat)
         self._layout, self.modes = Structure(found, flat.code), Modes(found)

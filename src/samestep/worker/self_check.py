@@ -101,6 +101,7 @@ class SelfCheck:
             step=step,
             preamble=self._preamble,
             firsts=self._state.first_values(),
+            declared=self._state.first_keys,
             links=self._state.links,
             size=self._size,
             handlers=handlers_that_ran,

@@ -12,7 +12,7 @@ import threading
 import time
 import weakref
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from functools import cached_property, partial
 from types import ModuleType
 from typing import Any
@@ -69,7 +69,7 @@ from samestep.state.outside.roots import Root, find_roots, stack_of
 from samestep.state.outside.samples import Sampler
 from samestep.state.outside.saved import Saved
 from samestep.state.outside.timings import Timings
-from samestep.state.outside.unsealed import require_harmless
+from samestep.state.outside.unsealed import harmless
 from samestep.system import seals
 
 _LARGE_BYTES = 256 << 20
@@ -82,7 +82,7 @@ class Carried:
     `firsts` are the state's values at `join`, and `links` are those of the worker that it copied.
     `program` is a digest of the source, and `reads` says what the step function can reach.
     `handlers` gives those of the signals that have come. `job` is the job's id.
-    `inputs` are the texts of the files of settings.
+    `inputs` are the texts of the files of settings. `declared` has the state's keys at `join`.
     """
 
     def __init__(
@@ -101,6 +101,7 @@ class Carried:
         handlers: Callable[[], Iterable[Any]] = tuple,
         job: str = "",
         inputs: Iterable[bytes] = (),
+        declared: Collection[str] = (),
     ) -> None:
         self.names: tuple[str, ...] = ()  # What a checkpoint would hold,
         self.unsaved: tuple[str, ...] = ()  # and what it would lack.
@@ -115,6 +116,7 @@ class Carried:
         self._program, self._preamble, self._reads = program, preamble, reads
         self._of_passes: set[str] | None = set()  # Labels, which are kept until the first pass.
         self._of_body: set[str] = set()
+        self._declared = declared
         self._borrowed: dict[str, int | None] = {}  # See `Load`. Each has its first digest.
         self._is_touched = False  # See `note_touched`. The next search clears it.
 
@@ -397,7 +399,7 @@ class Carried:
         elif changes:
             finder = Finder(self._census, roots, saved)
             places = places_of_loop(stack_of(roots).frames)
-            require_harmless(changes, finder, saved, places, self._links.is_link)
+            changes = harmless(changes, finder, saved, places, self._links.is_link, self._declared)
         for each in (x for x in changes if type(x.node) is float and x.key == x.word):
             each.node = time.monotonic() if self._timings.is_reading(each.name) else each.node
         restore.prepare(changes, is_edited=is_edited)

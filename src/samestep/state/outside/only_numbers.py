@@ -17,6 +17,7 @@ from samestep.state.outside.kinds import attributes_of, is_a
 from samestep.state.outside.parts import containers, iterators
 from samestep.state.outside.parts.base import BASES, Elements, Items
 from samestep.state.outside.plain import Node, raw_dtype
+from samestep.state.outside.saved import Saved
 from samestep.state.safetensors_file import DTYPE_NAMES
 from samestep.state.tensors import is_tensor
 
@@ -30,11 +31,9 @@ _WRAPPERS = {each.__name__ for each in iterators.LAYOUTS}
 class Numbers:
     """A dict may have the texts in `keys` as keys. A malformed node may raise anything."""
 
-    def __init__(
-        self, keys: Collection[str], find: Callable[[Path], Any], state: dict[str, Any]
-    ) -> None:
+    def __init__(self, keys: Collection[str], find: Callable[[Path], Any], state: Saved) -> None:
         self._keys, self._find, self._state = keys, find, state
-        self._label, self._is_draw = "", False
+        self._label, self._is_draw, self._numpys_keys = "", False, 0
         self._may_repeat: dict[tuple[str, int], bool] = {}  # Each node that makes an object.
 
     def are_all(self, node: Node, label: str) -> bool:
@@ -68,13 +67,35 @@ class Numbers:
             case ["tuple" | "frozenset", [*items], *_]:
                 return self._each(*items)
             case ["first", [*path]]:
-                return holds_numbers(self._find(tuple(path)))
+                *way, value = (self._find(tuple(path[: at + 1])) for at in range(len(path)))
+                is_states = any(map(self._state.has, way))
+                return holds_numbers(value) and self._keys_fit(value, is_states=is_states)
             case ["state", name]:
-                return holds_numbers(self._state[name])
+                value = self._state.by_name[name]
+                return holds_numbers(value) and self._keys_fit(value, is_states=True)
             case ["new", number, *made] if (self._label, number) not in self._may_repeat:
                 self._may_repeat[self._label, number] = not self._is_draw
-                return self._makes_numbers(made)
+                before, fits = self._numpys_keys, self._makes_numbers(made)
+                # A part of a generator's state would take NumPy's texts along, if it has any.
+                self._may_repeat[self._label, number] |= self._numpys_keys == before
+                return fits
         return False
+
+    def _keys_fit(self, value: Any, *, is_states: bool) -> bool:
+        """The state has been restored already, so its dicts may have any keys."""
+        if not (type(value) is Items or is_a(value, BASES)):
+            return True
+        items = value if type(value) is Items else Items(value)
+        held, is_states = items.all(), is_states or self._state.has(value)
+        keys, values = held[: len(held) - items.size], held[len(held) - items.size :]
+        if is_states and not all(map(self._is_key, keys)):
+            return False
+        return all(self._keys_fit(each, is_states=is_states) for each in values)
+
+    def _is_key(self, key: Any) -> bool:
+        if type(key) is tuple:
+            return all(map(self._is_key, key))
+        return key in self._keys if type(key) is str else holds_numbers(key)
 
     def _makes_numbers(self, node: Node) -> bool:
         match node:
@@ -112,6 +133,7 @@ class Numbers:
         return all(map(self._fits, nodes))
 
     def _pair_fits(self, key: Node, value: Node) -> bool:
+        self._numpys_keys += self._is_draw
         if self._is_draw and key == "bit_generator":
             return value in generators.BIT_GENERATORS
         texts = generators.STATE_KEYS if self._is_draw else self._keys

@@ -174,7 +174,16 @@ class Process(Frame):
 
 def is_mode(key: str) -> bool:
     """Whether this part is a setting that names no file and no program."""
-    return key != "os.getcwd()" and (key in _SETTINGS | _TORCH or key.startswith(_LOGGER))
+    return key != "os.getcwd()" and key in _SETTINGS | _TORCH
+
+
+def logger_of(key: str) -> str | None:
+    """The name of the logger whose level this part is."""
+    return key.removeprefix(_LOGGER) if key.startswith(_LOGGER) else None
+
+
+def has_logger(name: str) -> bool:
+    return name == "root" or name in logging.root.manager.loggerDict
 
 
 def _is_same(one: Any, other: Any) -> bool:
