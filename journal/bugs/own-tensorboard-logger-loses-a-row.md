@@ -6,8 +6,12 @@
 
 **Cause.** A program's own `on_log` had come to hear each log in its pass, which a new rank 0 does not run again. But TensorBoard's logger was still taken to have all earlier rows.
 
-**Fix.** An unmarked subclass gets the earlier rows again, like any other. A marked one is rank 0's own data, so its lost pass is replayed.
+**Fix.** An unmarked subclass gets the last step's rows again. A marked one is rank 0's own data, so its lost pass is replayed.
 
-**Cost.** Such a subclass writes its earlier rows again at each start of rank 0.
+**Cost.** Those rows may repeat.
+
+**An attempt that failed.** It first got all earlier rows, and [wrote today's values under them](tensorboard-subclass-rewrites-old-rows.md).
+
+**Not tested.** Under `balance`, a rank 0 that is several passes behind may lose more than one.
 
 **Test.** `test_a_kill_of_rank_0_leaves_no_gap_in_a_subclass_of_tensorboards_logger`, which failed before. The script that showed it passes.

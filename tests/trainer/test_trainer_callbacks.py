@@ -311,6 +311,20 @@ def test_an_earlier_row_gets_no_value_of_today(shell, keep, value):
     assert sorted(int(step) for step, _ in heard) == list(range(1, 13))
 
 
+@pytest.mark.parametrize(
+    ("library", "value"), [("Wandb", "outside['step']"), ("TensorBoard", "os.getpid()")]
+)
+def test_nor_does_it_get_one_that_has_changed_since_the_last_log(shell, library, value):
+    pytest.importorskip(library.lower())
+    shell.environment["WANDB_MODE"] = "offline"
+    keep = "outside['step'] = state.global_step // 7"
+    callback = PROBES.format(library=library, keep=keep, value=value)
+    callback = callback.replace("logging_steps = 1", "logging_steps = 3")
+    (shell.folder / "train.py").write_text(PROGRAM.format(callback=callback, seed=0))
+    heard = rows(run(shell, "--until", 8, code=75), run(shell))
+    assert sorted(int(step) for step, _ in heard) == [3, 6, 9, 12]
+
+
 @pytest.mark.parametrize("value", ["logs['loss']", "model.weight.tolist()"])
 def test_a_kill_of_rank_0_leaves_no_gap_in_a_subclass_of_tensorboards_logger(shell, value):
     pytest.importorskip("tensorboard")

@@ -31,10 +31,14 @@ class OwnLogger:
     def __init__(self, logger: Any) -> None:
         self.logger = logger
         self._digest: int | None = None  # Of what it could reach after its last log.
+        self._first_digest: int | None = None  # The same, before any restore.
 
     @property
     def is_marked(self) -> bool:
         return _MARK in vars(self.logger)
+
+    def begin(self) -> None:
+        self._first_digest = reads_digest(self.logger.on_log, 0)
 
     def hear(self, args: Any, state: Any, control: Any, **context: Any) -> None:
         on_log = self.logger.on_log
@@ -59,7 +63,7 @@ class OwnLogger:
             )
 
     def hearers_of_old_logs(self) -> list[Hearer]:
-        if not self.is_marked:
+        if not self.is_marked and self._first_digest == reads_digest(self.logger.on_log, 1):
             return [self.hear]
         if "on_log" not in walk_from(self.logger.on_log).spelled:  # It passes nothing to its base.
             return []

@@ -57,6 +57,8 @@ class Reporters:
             self._call([], *given, **self._context())
             for each in () if self._begun else own:  # A new rank is given rank 0's attributes.
                 each.on_train_begin(*given, **self._context())
+        for logger in self._own:
+            logger.begin()
 
     def _context(self) -> dict[str, Any]:
         return {name: x for name, x in vars(self._handler).items() if name != "callbacks"}
@@ -95,9 +97,11 @@ class Reporters:
     def _catch_up_own(self, last: int) -> None:
         had_all, self._own_have_all = self._own_have_all, self._trainer.state.is_world_process_zero
         if self._own_have_all and not had_all:
-            # One that has no mark may have lost a pass with its process.
-            own = (x for x in self._own if not x.is_marked or _may_lack(x.logger, last))
-            self._send_history([x for each in own for x in each.hearers_of_old_logs()], 0, last)
+            for each in self._own:
+                if _may_lack(each.logger, last):
+                    self._send_history(each.hearers_of_old_logs(), 0, last)
+                elif not each.is_marked:  # It lacks at most the pass that was lost with it.
+                    self._send_history([each.hear], last, last)
 
     def _send_again(self, last: int) -> None:
         """Sends the logs up to that `global_step` which this process has not sent."""
