@@ -124,3 +124,11 @@ def test_a_pool_waits_on_beside_a_machine_that_is_too_small(make):
     pool.waits_for(LOSS)
     pool.add(workers=2)
     goes_on(pool, 2)
+
+
+def test_a_hung_keeper_is_replaced_though_nobody_can_cover_for_it(make):
+    job = with_program(make(machines=3, deadline=3), balance=True, slow_rank=0)
+    job.status(lambda now: now.committed_steps > 10)
+    job.pause(hung := job.pid_of(0))
+    job.status(lambda now: now.workers and now.workers[0].pid not in (None, hung))
+    goes_on(job, 3)

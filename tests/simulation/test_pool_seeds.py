@@ -29,6 +29,10 @@ def test_a_pool_commits_and_saves_while_one_fault_stays():
     assert sum(events[f"for good: {kind}"] for kind in lasting.KINDS) == len(seeds)
 
 
+def test_a_pool_commits_and_saves_beside_a_machine_that_never_joins():
+    lasting.simulate(World(3), [each for each in lasting.KINDS if each != "deaf"])
+
+
 @pytest.mark.parametrize("seed", [0, 5, 9])  # It held up a roll call, or a checkpoint in seed 5.
 def test_a_pool_goes_on_without_a_machine_that_calls_and_hears_nothing(seed):
     lasting.simulate(World(seed), ["deaf"])

@@ -21,6 +21,7 @@ that step, which a follower with an older state would run, and then have nothing
 In a sharded job only the machines that are `behind` follow, and none is let go. See `entering.py`.
 """
 
+from collections import Counter
 from collections.abc import Collection, Sequence
 
 from samestep.core.entries import Machine, Policy, Recover, StateSource, View
@@ -38,6 +39,7 @@ KEPT_BYTES, LEAST_KEPT_STEPS, MOST_KEPT_STEPS = 1 << 30, 4, 10_000
 _CATCH_UP_S = 0.05  # A follower that is no further behind, or by one step, has caught up.
 _SOON_STEPS = 2  # A late machine that goes on within this many steps was hardly worth covering.
 _SILENT_HEARTBEATS = 3
+_TRIES = 2  # To cover one machine at one step. Each try is a view, which begins the deadline anew.
 _LINGER_S = 0.02  # A shorter step costs little to compute again, and would feel the extra message.
 
 
@@ -64,6 +66,10 @@ class Cover:
         self._stateless: set[int] = set()  # Those held back that are known to have no state.
         self._laggards = Laggards()
         self._late_at: dict[int, int] = {}  # The step at which each was lately found late.
+        self._tried_at, self._tries = (
+            -1,
+            Counter[int](),
+        )  # A step, and how often each was late there.
         self._check_until = -1
         self._put_off_at: float | None = None  # See `has_held_up`.
         self._lingers_from, self._rest_steps = 0, 100
@@ -149,6 +155,9 @@ class Cover:
 
     def found_late(self, agents: Collection[int], step: int) -> None:
         self._late_at |= dict.fromkeys(agents, step)
+        if self._tried_at != step:
+            self._tried_at, self._tries = step, Counter()
+        self._tries.update(agents)
 
     def next_step(
         self, step: int, result_bytes: int, *, needs_all: bool, recall: bool = False
@@ -232,7 +241,12 @@ class Cover:
         self._laggards.review(steps, step, now, self._roster.policy.machine_timeout_s)
 
     def is_awaited(self, agent: int) -> bool:
-        """Whether covering this machine for being late is known to be of no use."""
+        """Whether covering this machine for being late is known to be of no use.
+
+        A roll call may find no plan that leaves it behind, as when its rank is a keeper.
+        """
+        if self._tried_at == self._history.cursor and self._tries[agent] >= _TRIES:
+            return True
         return agent in self._laggards.awaited and self._fresh(agent) is not None
 
     def _keep_results(self, step: int, result_bytes: int) -> bool:
