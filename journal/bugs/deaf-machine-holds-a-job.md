@@ -1,6 +1,6 @@
 # A machine that called the leader and heard nothing held the job for good
 
-**Found by** the simulator's scenario `lasting`. It was not seen on real processes, where TCP soon stops sending if it hears nothing. A relay might keep on.
+**Found by** the simulator's scenario `lasting`. Real processes show it [behind a wrong MTU](machine-behind-a-wrong-mtu-holds-a-pool.md), where this fix was not enough.
 
 **How it showed.** In 5 of 12 seeds, a roll call or a checkpoint waited for that machine until the scenario's limit of 300 s.
 

@@ -27,7 +27,7 @@ from samestep.protocol.leader.bad_links import BadLinks
 _QUIET_S = 2.0  # If no new agent has come for this long, no more are expected.
 _QUIET_STEPS = 0.1  # A pool that has lost every machine waits so long, up to a time-out.
 _NAMED_LINKS = 5
-_DEAF_TIMEOUTS = 10
+DEAF_TIMEOUTS = 10
 _REMEMBERED_TIMEOUTS = 60  # An agent that is silent for so long is like one that never came.
 
 
@@ -91,7 +91,7 @@ class Roster:
         count = count + 1 if heard == heartbeat.heard else 0
         if heartbeat.heard < told:
             self._unheeded[agent] = heartbeat.heard, count
-        if count * self.policy.heartbeat_s <= _DEAF_TIMEOUTS * self.policy.machine_timeout_s:
+        if count * self.policy.heartbeat_s <= DEAF_TIMEOUTS * self.policy.machine_timeout_s:
             return False
         if self._gone_at.pop(agent, None) is not None:  # So it is remembered while it calls.
             self._gone_at[agent] = self._now

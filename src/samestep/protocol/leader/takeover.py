@@ -6,6 +6,8 @@ its majority. A launcher knocks in its agent's place, since it starts none befor
 
 Of the followers that hear such an agent, the next after the leader in the ring of addresses goes
 first. So the lead moves round that ring, and cannot pass a coordinator that hears every agent.
+If the agent hears none of them, each new leader would begin anew to find it deaf. So a follower
+waits longer before its second try at one step, unless the job is known to lack machines.
 """
 
 from collections.abc import Iterable
@@ -14,10 +16,12 @@ from samestep.core.messages.agents import Heartbeat
 from samestep.core.messages.status import Knock
 from samestep.protocol.consensus import Lead
 from samestep.protocol.history import History
+from samestep.protocol.leader.roster import DEAF_TIMEOUTS
 
 # A gap of more heartbeats than this means that the leader has answered the agent in between.
 _GAP_HEARTBEATS = 3
 _TIMEOUTS = 2
+_AGAIN_TIMEOUTS = 2 * DEAF_TIMEOUTS
 
 
 class Takeover:
@@ -25,6 +29,7 @@ class Takeover:
         self._history, self._me, self._ring = history, me, sorted(coordinators)
         # For each agent, who led when its latest heartbeat came, and when its first and latest did.
         self._calls: dict[int, tuple[str, float, float]] = {}
+        self._tried_at, self._tried = -1, set[int]()  # A step, and for whom it challenged there.
 
     def hear(self, heartbeat: Heartbeat, lead: Lead | None, now: float) -> bool:
         """Returns True once a needed machine has been sending its heartbeats here for too long.
@@ -48,7 +53,12 @@ class Takeover:
         if not is_needed:  # It waits only for its turn once it is.
             first = max(first, now - _TIMEOUTS * call.machine_timeout_s)
         turn = (self._ring.index(self._me) - self._ring.index(lead.address) - 1) % len(self._ring)
-        due = is_needed and now - first > (_TIMEOUTS + turn / 2) * call.machine_timeout_s
+        if self._tried_at != self._history.cursor:
+            self._tried_at, self._tried = self._history.cursor, set()
+        is_again = call.caller in self._tried and not lead.lacks_machines
+        timeouts = _AGAIN_TIMEOUTS if is_again else _TIMEOUTS
+        if due := is_needed and now - first > (timeouts + turn / 2) * call.machine_timeout_s:
+            self._tried.add(call.caller)
         self._calls[call.caller] = lead.address, now if due else first, now
         return due
 

@@ -1,0 +1,24 @@
+"""Followers that take the lead for a machine that hears nobody do not keep it in the job."""
+
+import pytest
+
+from samestep.core.entries import Policy
+
+from .links import LinkedJob
+from .world import World
+
+
+@pytest.mark.parametrize("coordinators", [3, 5])
+@pytest.mark.parametrize("deaf", [1, 2])
+def test_the_lead_comes_to_rest_and_the_job_goes_on(coordinators, deaf):
+    policy = Policy(4, min_machines=2, deadline_s=3.0, machine_timeout_s=1.0, self_test=False)
+    world = World(0)
+    job = LinkedJob(
+        world, coordinators=coordinators, workers=[1] * 4, policy=policy, steps=15, slots=4
+    )
+    history = job.referee.history
+    assert world.run(60, lambda: history.cursor >= 3) and len(history.view.machines) == 4
+    for machine in history.view.machines[-deaf:]:
+        world.cuts.update((x, machine.address) for x in (*job.homes, *job.ledger.addresses))
+    assert world.run(100, lambda: history.cursor >= 12), job.stuck()
+    assert world.events["takeover"] and len(history.view.machines) == 4 - deaf
