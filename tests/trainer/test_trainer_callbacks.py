@@ -325,6 +325,20 @@ def test_nor_does_it_get_one_that_has_changed_since_the_last_log(shell, library,
     assert sorted(int(step) for step, _ in heard) == [3, 6, 9, 12]
 
 
+@pytest.mark.parametrize("library", ["Wandb", "TensorBoard"])
+def test_a_subclass_that_reads_a_timing_resumes(shell, library):
+    pytest.importorskip(library.lower())
+    shell.environment["WANDB_MODE"] = "offline"
+    callback = PROBES.format(library=library, keep="pass", value="logs['eval_runtime'] >= 0")
+    callback = callback.replace('"loss" in', '"eval_runtime" in logs or "eval_loss" in')
+    program = PROGRAM.format(callback=callback, seed=0)
+    program = program.replace("max_steps", "eval_strategy='steps', eval_steps=4, max_steps")
+    program = program.replace("def forward(self, x)", "def forward(self, x, return_loss=True)")
+    (shell.folder / "train.py").write_text(program)
+    heard = rows(run(shell, "--until", 8, code=75), run(shell))
+    assert sorted(int(step) for step, _ in heard) == [4, 8, 12]
+
+
 @pytest.mark.parametrize("value", ["logs['loss']", "model.weight.tolist()"])
 def test_a_kill_of_rank_0_leaves_no_gap_in_a_subclass_of_tensorboards_logger(shell, value):
     pytest.importorskip("tensorboard")

@@ -64,7 +64,17 @@ class OwnLogger:
 
     def hearers_of_old_logs(self) -> list[Hearer]:
         if not self.is_marked and self._first_digest == reads_digest(self.logger.on_log, 1):
-            return [self.hear]
+            return [self.hear_again]
+        return self._librarys()
+
+    def hear_again(self, *arguments: Any, logs: dict[str, Any], **context: Any) -> None:
+        try:
+            self.hear(*arguments, logs=dict(logs), **context)
+        except KeyError:  # A log from a restored history lacks its timings.
+            for each in self._librarys():
+                each(*arguments, logs=logs, **context)
+
+    def _librarys(self) -> list[Hearer]:
         if "on_log" not in walk_from(self.logger.on_log).spelled:  # It passes nothing to its base.
             return []
         bases = [each for each in _classes_with_on_log(self.logger) if not is_own_code(each)]
