@@ -10,6 +10,6 @@
 
 **Cost.** One more read of the shared folder for each leader of such a job.
 
-**What is left.** A folder that 0.5.0 has filled in that way gets a readable history only from the job's own disks. That was not run.
+**What is left.** A folder that 0.5.0 has filled in that way needs `samestep adopt` on the job's own disks, as an independent test showed. The changelog has that step.
 
 **Test.** `test_a_pools_dir_that_goes_on_by_itself_fills_a_new_shared_folder`, which failed before. The script that showed it passes.

@@ -6,8 +6,8 @@
 
 **Cause.** The subclass was given earlier logs from the restored history, which has no timings.
 
-**Fix.** An earlier log on which the subclass raises `KeyError` goes to its library's method.
+**Fix.** An earlier log on which the subclass raises an error goes to its library's method. At first that was only `KeyError`, but `logs.get` gave a `TypeError`.
 
 **Cost.** That row lacks the subclass's additions.
 
-**Test.** `test_a_subclass_that_reads_a_timing_resumes`, of whose two cases one failed before. The script that showed it passes.
+**Test.** `test_a_subclass_that_reads_a_timing_resumes`, of whose three cases two failed before. The script that showed it passes.

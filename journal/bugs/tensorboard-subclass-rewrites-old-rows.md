@@ -6,10 +6,10 @@
 
 **Cause.** An unmarked subclass got all earlier rows, and the mark came only with the next log.
 
-**Fix.** TensorBoard's subclass gets only the last step's rows. Any other gets the earlier ones only if the restore has changed nothing that it can reach.
+**Fix.** TensorBoard's subclass gets only the last step's rows. And a subclass hears any earlier row only if the restore has changed nothing that it can reach.
 
 **Cost.** Two more digests at each start.
 
 **What is left.** A clock's reading, in a subclass of another logger, is listed with [the lost rows](own-wandb-logger-with-memory-loses-rows.md).
 
-**Test.** `test_nor_does_it_get_one_that_has_changed_since_the_last_log`, whose two cases failed before.
+**Test.** `test_nor_does_it_get_one_that_has_changed_since_the_last_log`, whose two cases failed before, and the test after it.

@@ -325,11 +325,32 @@ def test_nor_does_it_get_one_that_has_changed_since_the_last_log(shell, library,
     assert sorted(int(step) for step, _ in heard) == [3, 6, 9, 12]
 
 
-@pytest.mark.parametrize("library", ["Wandb", "TensorBoard"])
-def test_a_subclass_that_reads_a_timing_resumes(shell, library):
+def test_nor_does_the_last_row_in_tensorboard(shell):
+    pytest.importorskip("tensorboard")
+    callback = PROBES.format(library="TensorBoard", keep="pass", value="outside['step']")
+    callback += """
+    def on_evaluate(self, *_, **__):
+        outside["step"] += 1
+"""
+    program = PROGRAM.format(callback=callback, seed=0)
+    program = program.replace("max_steps", "eval_strategy='steps', eval_steps=8, max_steps")
+    (shell.folder / "train.py").write_text(program)
+    heard = rows(run(shell, "--until", 8, code=75), run(shell))
+    assert sorted(int(step) for step, _ in heard) == list(range(1, 13))
+
+
+@pytest.mark.parametrize(
+    ("library", "read"),
+    [
+        ("Wandb", "['eval_runtime']"),
+        ("Wandb", ".get('eval_runtime')"),
+        ("TensorBoard", "['eval_runtime']"),
+    ],
+)
+def test_a_subclass_that_reads_a_timing_resumes(shell, library, read):
     pytest.importorskip(library.lower())
     shell.environment["WANDB_MODE"] = "offline"
-    callback = PROBES.format(library=library, keep="pass", value="logs['eval_runtime'] >= 0")
+    callback = PROBES.format(library=library, keep="pass", value=f"logs{read} >= 0")
     callback = callback.replace('"loss" in', '"eval_runtime" in logs or "eval_loss" in')
     program = PROGRAM.format(callback=callback, seed=0)
     program = program.replace("max_steps", "eval_strategy='steps', eval_steps=4, max_steps")

@@ -64,13 +64,13 @@ class OwnLogger:
 
     def hearers_of_old_logs(self) -> list[Hearer]:
         if not self.is_marked and self._first_digest == reads_digest(self.logger.on_log, 1):
-            return [self.hear_again]
+            return [self._hear_again]
         return self._librarys()
 
-    def hear_again(self, *arguments: Any, logs: dict[str, Any], **context: Any) -> None:
+    def _hear_again(self, *arguments: Any, logs: dict[str, Any], **context: Any) -> None:
         try:
             self.hear(*arguments, logs=dict(logs), **context)
-        except KeyError:  # A log from a restored history lacks its timings.
+        except Exception:  # A log from a restored history lacks its timings.
             for each in self._librarys():
                 each(*arguments, logs=logs, **context)
 

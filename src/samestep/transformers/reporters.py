@@ -101,7 +101,7 @@ class Reporters:
                 if _may_lack(each.logger, last):
                     self._send_history(each.hearers_of_old_logs(), 0, last)
                 elif not each.is_marked:  # It lacks at most the pass that was lost with it.
-                    self._send_history([each.hear_again], last, last)
+                    self._send_history(each.hearers_of_old_logs(), last, last)
 
     def _send_again(self, last: int) -> None:
         """Sends the logs up to that `global_step` which this process has not sent."""

@@ -66,10 +66,8 @@ class Cover:
         self._stateless: set[int] = set()  # Those held back that are known to have no state.
         self._laggards = Laggards()
         self._late_at: dict[int, int] = {}  # The step at which each was lately found late.
-        self._tried_at, self._tries = (
-            -1,
-            Counter[int](),
-        )  # A step, and how often each was late there.
+        # A step, and how often each was late there.
+        self._tried_at, self._tries = -1, Counter[int]()
         self._check_until = -1
         self._put_off_at: float | None = None  # See `has_held_up`.
         self._lingers_from, self._rest_steps = 0, 100
