@@ -9,6 +9,7 @@ from samestep.core.carried import OLDER
 from samestep.state.outside.relative import own_sources
 from samestep.state.outside.restoring import read_load
 from tests.interface.small_jobs import write
+from tests.open.expected import expect, open_bug
 from tests.open.test_shrinks import AS_IF_LONG
 from tests.state.test_restored_data import HEAD, HELD, program
 from tests.state.written.loads import FILE, PROGRAMS
@@ -61,6 +62,7 @@ TABLE = "import pandas; x = pandas.DataFrame({'a': [0]}); x['b'] = 1"
         (TABLE + "\ndef wider(of): x = of.copy(); x['c'] = 1; return x", "see(wider(x))", False),
         (TABLE + "\ndef fill(x): x['c'] = 1", "fill({})", False),
         (TABLE + "\ndef wide(x):\n x = x.copy()\n x['c'] = 1", "wide(x)", False),
+        (TABLE + "\ndef wide(y, n):\n if n: y = y.copy(); y['c'] = 1", "wide(x, n)", False),
         (TABLE + "\ndef row(): y = {'a': x.mean()}; y['b'] = 1", "row()", False),
         ("x = threading.local(); x.k = 0", "x.k += n", True),
         ("import contextvars; x = contextvars.ContextVar('x')", "x.set(x.get(0) + 1)", True),
@@ -74,6 +76,13 @@ def test_a_write_that_it_could_not_see_is_named(program, monkeypatch, before, in
     unbroken = program.write(before, inside).run()
     assert list(program.run(unbroken, 3, saved=[]).carried.lost) == [f"{OLDER}`x`"] * is_lost
     assert not program.run(unbroken, 3).carried.lost
+
+
+@open_bug("upgrade-loses-what-was-never-saved")
+def test_so_is_a_write_to_an_anonymous_mapping(program):
+    unbroken = program.write("import mmap; x = mmap.mmap(-1, 9)", "x[n] = 1; see(x[:])").run()
+    assert not program.run(unbroken, 3).carried.lost
+    expect(bool(program.run(unbroken, 3, saved=[]).carried.lost))
 
 
 @pytest.mark.slow

@@ -87,8 +87,12 @@ def _origins(name: ast.AST, scope: ast.AST, calls: Calls) -> list[tuple[ast.AST,
     if not given.keys() >= set(stores):
         return None
     found: list[tuple[ast.AST, ast.AST]] = [(given[x].value, scope) for x in stores]
-    if any(given[x] in scope.body and x.lineno < name.lineno for x in stores):
-        return found
+    earlier = (x for x in stores if x.lineno <= name.lineno)
+    if last := max(earlier, key=lambda x: (x.lineno, x.col_offset), default=None):
+        if given[last] in scope.body:
+            return [(given[last].value, scope)]
+        if _is_new(given[last].value):
+            return None
     if not any(type(x) is ast.arg and x.arg == name.id for x in nodes):
         return found or None
     for call, caller in calls[scope]:
