@@ -32,6 +32,12 @@ class Keep(logging.Handler):
 log = logging.getLogger('behind objects'); log.handlers = []; log.propagate = False
 log.addHandler(Keep())
 """
+BUFFER = """import io, logging.handlers
+class Buffer(logging.handlers.BufferingHandler): pass
+class Text(logging.StreamHandler): pass
+log = logging.getLogger('behind objects'); log.propagate = False
+log.handlers = [Buffer(99), Text(io.StringIO())]
+"""
 MAPPING = "import mmap; x = mmap.mmap(-1, 99)"
 POLARS = "import polars; x = polars.DataFrame({'k': np.zeros(3_000_000, int)})"
 RESTORED = {
@@ -57,6 +63,8 @@ RESTORED = {
         "x.handle(logging.makeLogRecord({'msg': n}))",
         "x.rows",
     ),
+    "a handler's buffer": (BUFFER, "log.error(n)", "[x.msg for x in log.handlers[0].buffer]"),
+    "a handler's text": (BUFFER, "log.error(n)", "log.handlers[1].stream.getvalue()"),
     "a mapping": (MAPPING, "x[0] += 1", "x[0]"),
     "a mapping's place": (MAPPING, "x.write(bytes([n // 4]))", "x[:]"),
 }
@@ -93,7 +101,15 @@ def test_it_is_restored(program, case):
 
 @pytest.mark.slow
 @pytest.mark.parametrize(
-    "case", ["by way of self", "a handler's records", "a mapping's place", "a large table"]
+    "case",
+    [
+        "by way of self",
+        "a handler's records",
+        "a handler's buffer",
+        "a handler's text",
+        "a mapping's place",
+        "a large table",
+    ],
 )
 def test_a_fork_ends_like_its_parent(shell, case):
     before, change, value = (RESTORED | LARGE)[case]
@@ -158,7 +174,11 @@ def test_a_stream_is_read_again_by_a_short_resume_and_refuses_a_fork(shell, befo
 ECHO = """import logging
 class Echo(logging.StreamHandler):
     def emit(self, record): super().emit(record)
-log = logging.getLogger('behind objects'); log.handlers = [Echo(io.StringIO())]
+log = logging.getLogger('behind objects'); log.handlers = [Echo(open('log', 'w'))]
+"""
+LATER = """import logging.handlers
+class Later(logging.handlers.MemoryHandler): pass
+log.handlers = [Later(99, 99, log.handlers[0], flushOnClose=False)]
 """
 IN_FILE = "import mmap; f = open('f', 'w+b'); f.truncate(9); x = mmap.mmap(f.fileno(), 9)"
 
@@ -168,6 +188,7 @@ IN_FILE = "import mmap; f = open('f', 'w+b'); f.truncate(9); x = mmap.mmap(f.fil
     ("before", "inside"),
     [
         (ECHO, "log.error(n)"),
+        (ECHO + LATER, "log.error(n)"),
         (IN_FILE, "x[n] = 1"),
         (MAPPING, "see(x[n])"),
         (MAPPING, "x.close()"),
@@ -227,3 +248,48 @@ def test_a_rank_may_leave_with_the_rows_of_its_handler(shell):
     write(shell, before=before, loop="log.error(n); state['w'] += len(log.handlers[0].rows)")
     run(shell, "--until", 6, workers=2, code=75)
     assert result(run(shell, workers=1)) == 12 + sum(range(13))
+
+
+RING = HANDLER.replace("ROW", "record")
+FAILURE = "try: 1 / (n - 1)\nexcept ZeroDivisionError: log.exception('no')"
+FILES = """import logging
+class Files(logging.Handler):
+    def __init__(self): super().__init__(); self.number, self.file = 0, open('0.log', 'a')
+    def emit(self, record):
+        if record.msg // 4 != self.number:
+            self.file.close(); self.number = record.msg // 4
+            self.file = open(f'{self.number}.log', 'a')
+        print(record.msg, file=self.file, flush=True)
+log = logging.getLogger('behind objects'); log.addHandler(Files())
+"""
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("before", [RING, RING + "x = log.handlers[0]"])
+def test_a_handler_that_nothing_reads_may_keep_a_traceback(shell, before):
+    write(shell, before=before, loop=FAILURE)
+    run(shell, "--keep-every", 6, workers=1)
+    shell.run("fork", "run", "--at", 6, "--dir", "fork")
+    assert result(run(shell, workers=1, folder="fork")) == 12
+
+
+@pytest.mark.slow
+def test_a_handler_that_opens_files_begins_afresh_as_a_whole(shell):
+    write(shell, before=FILES, loop="log.error(step.number)")
+    run(shell, "--keep-every", 6, workers=1)
+    shell.run("fork", "run", "--at", 6, "--dir", "fork")
+    assert result(run(shell, workers=1, folder="fork")) == 12
+    assert (shell.folder / "0.log").read_text().split() == [*"0123"]
+    assert (shell.folder / "1.log").read_text().split() == [*"456767"]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("before", "owner"),
+    [("", "log.handlers[0]"), ("x = [[[{'a': [log.handlers[0]]}]]]", "x[0][0][0]['a'][0]")],
+)
+def test_a_handlers_traceback_is_named_if_the_program_reads_its_rows(shell, before, owner):
+    write(shell, before=RING + before, loop=FAILURE, after=f"print(len({owner}.rows))")
+    run(shell, "--keep-every", 6, workers=1)
+    shell.run("fork", "run", "--at", 6, "--dir", "fork")
+    assert "rows`" in run(shell, workers=1, folder="fork", code=2).err

@@ -1,6 +1,8 @@
 """The parts of the program's own handlers of `logging`."""
 
+import io
 import logging
+import sys
 from typing import Any
 
 from samestep.state.outside.kinds import attributes_of, is_a, is_own_code
@@ -16,7 +18,10 @@ def is_own_handler(kind: type) -> bool:
 
 
 class Handler(Native):
-    """What its installed bases keep, such as a lock or a stream, belongs to the process."""
+    """What its installed bases keep, such as a lock or a file, belongs to the process.
+
+    Rows in memory do not, unless they only wait for a target.
+    """
 
     deletes = True
 
@@ -24,6 +29,13 @@ class Handler(Native):
         kind: type = type(value)
         held = named(attributes_of(value))
         own = {key: x for key, x in held.items() if key not in library_words(kind)}
+        if type(held.get("buffer")) is list and held.get("target") is None:
+            own["buffer"] = held["buffer"]
+        if type(held.get("stream")) is io.StringIO and held["stream"] not in (
+            sys.stdout,
+            sys.stderr,
+        ):
+            own["stream"] = held["stream"]
         return Parts(own, {"(class)": kind})
 
     def put(self, value: Any, key: str, item: Any) -> None:
