@@ -509,3 +509,21 @@ def test_a_scheduler_that_a_pass_makes_leaves_nothing_unsaved(program):
     program.write(
         LIBRARYS + before + "; state['p'] = o.param_groups[0]['params'][0]", inside
     ).assert_resumes()
+
+
+@pytest.mark.parametrize("library", ["numpy", "torch"])
+def test_the_gaps_of_overlapping_views_are_not_saved(program, library):
+    pytest.importorskip(library)
+
+    def with_gaps(number):
+        before = f"""
+            import {library}
+            def split(x): x[:, 3:] = int(open('gaps').read()); return x[:, :2], x[:, 1:3]
+        """
+        with open("gaps", "w") as file:
+            file.write(str(number))
+        inside = f"if n == 0: a, b = split({library}.ones((3, 5)))\na += n; see(b.tolist())"
+        return program.write(before, inside)
+
+    assert with_gaps(1).run().data[8] == with_gaps(2).run().data[8]
+    with_gaps(3).assert_resumes()

@@ -304,9 +304,11 @@ class Encoder:
             raise CannotSave
         if view := self._view(value, array if is_tensor else value):
             return view
-        host, _ = self._hosts.get(id(value), (None, None))
+        host, _, memory = self._hosts.get(id(value), (None, None, None))
         if host is None:
             return self._copy(value, array)
+        if memory is not None:
+            return self._placed(value, array, self._node(host), memory)
         known = self._census.find(host, self._saved)
         path, whole = known.path if known else self._in_bulk(host), self._sampler.readable(host)
         if path is None or (known and CONTENT in known.carried):

@@ -11,10 +11,11 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.lib.array_utils import byte_bounds
 
-from samestep.device.arrays import memory_at
+from samestep.device.arrays import memory_at, on_device
 from samestep.state.tensors import imported_torch, is_tensor, tensor_on_storage
 
-Hosts = dict[int, tuple[Any, Any]]  # By a view's id: its host, and itself, so no id is reused.
+# By a view's id: its host, itself, so no id is reused, and the memory that a new host stands for.
+Hosts = dict[int, tuple[Any, Any, Any]]
 _address = object.__hash__  # A class of the program may have a hash of its own, or none.
 _MOST_COMPARED, _MOST_WORK = 64, 10_000  # These bound the time for arrays that interleave.
 
@@ -51,10 +52,10 @@ def hosts_among(copied: Iterable[tuple[Any, Any]], firsts: Iterable[tuple[Any, A
     with_gaps = deque[_Span](maxlen=_MOST_COMPARED)
     for each in sorted(spans, key=lambda x: (x.low, -x.high, not x.array.flags.forc)):
         if each.high <= end:
-            found |= {id(each.value): (host, each.value)} if each.is_copied else {}
+            found |= {id(each.value): (host, each.value, None)} if each.is_copied else {}
             continue
         if each.is_copied and (outer := next((x for x in with_gaps if _has(x, each)), None)):
-            found[id(each.value)] = outer.value, each.value
+            found[id(each.value)] = outer.value, each.value, None
             continue
         if each.array.flags.forc:
             host, end = each.value, each.high
@@ -65,8 +66,8 @@ def hosts_among(copied: Iterable[tuple[Any, Any]], firsts: Iterable[tuple[Any, A
         elif not each.array.flags.forc:
             with_gaps.append(each)
     for group in filter(_share_elements, _overlapping(others)):
-        host = _spanning(group)
-        found |= {id(each.value): (host, each.value) for each in group}
+        host, memory = _spanning(group)
+        found |= {id(each.value): (host, each.value, memory) for each in group}
     return found
 
 
@@ -107,7 +108,13 @@ def _share_elements(group: list[_Span]) -> bool:
     )
 
 
-def _spanning(group: list[_Span]) -> Any:
+def _spanning(group: list[_Span]) -> tuple[Any, Any]:
+    """The host, and the memory that it stands for. Ranks may differ in gaps, so those are zero."""
     first = group[0]
-    memory = memory_at(first.low, max(each.high for each in group) - first.low, first.array)
-    return tensor_on_storage(memory) if any(is_tensor(each.value) for each in group) else memory
+    host = memory = memory_at(first.low, max(each.high for each in group) - first.low, first.array)
+    if not (on_device(memory) or all(each.array.flags.forc for each in group)):
+        host = np.zeros(memory.size, np.uint8)
+        for array in (each.array for each in group):
+            offset = array.ctypes.data - first.low
+            np.ndarray(array.shape, array.dtype, host, offset, array.strides)[...] = array
+    return tensor_on_storage(host) if any(is_tensor(x.value) for x in group) else host, memory
