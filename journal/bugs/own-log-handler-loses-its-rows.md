@@ -10,6 +10,6 @@
 
 **Test.** `tests/state/test_data_behind_objects.py`, also on real processes.
 
-**Cost.** Checkpoints hold the rows. Data there that cannot be saved, such as a record with a traceback, refuses a long resume by name.
+**Cost.** Checkpoints hold the rows. Data there that cannot be saved, such as a record with a traceback, refuses a long resume by name [if the program reads it](own-log-handler-refuses-resume.md).
 
 **Attempts that failed.** As plain carried data, a handler's buffer of lines with times refused each shrink, since ranks differed in it. So a rank may leave with its handler's rows, as with a log of its step function.
