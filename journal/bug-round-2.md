@@ -2,18 +2,23 @@
 
 ## Where it stands
 
-Of the 178 known cases, 170 held in one run of all at 08226ef7. Since then, three more have held in single runs: `late-import-differs-between-machines-rest`, `own-export-taken-for-edit-rest`, and `pool-waits-for-a-keeper`, the last by a named halt after a bounded wait.
-Two were skipped for want of their Python or release. Of the 327 cases of earlier rounds, 321 held at 9f16e6aa, before most of the fixes. Neither set has run whole since.
+[The README](../README.md#known-issues) names what can still lose data or give a wrong result, and [the rarer issues](../docs/known-issues.md) the rest.
+Each named one has an expected failure, and its file says whether a fix was tried. Many were not. Every set of independent tests, the last too, found new bugs.
 
-| Open case | Class | Tried |
-| --- | --- | --- |
-| [lost-pass-counts-as-replayed-rest](bugs/lost-pass-counts-as-replayed-rest.md) | lost | Three designs failed. Its file argues that none is possible |
-| [07-lone-survivor-drift-rest](bugs/07-lone-survivor-drift-rest.md) | wrong | A replay at every loss failed 44 tests. A narrower fix is left to try |
+| Cases | Code | Held | The rest |
+| --- | --- | --- | --- |
+| This round's 178 | 6f49ccf2 | 174 | [lost-pass-counts-as-replayed-rest](bugs/lost-pass-counts-as-replayed-rest.md) is given up. Two were skipped for want of their Python or release. `python-3.14-refuses-enumerate` is mended, but its check takes the brackets around the weights for a pattern |
+| The earlier rounds' 327 | MENDED |
 
 Some cases hold by a named refusal, as their files say. Two of the tools' are mended in the manual alone.
-`python-3.14-refuses-enumerate` is mended, but its check cannot pass: it compares with an unquoted `[[ == ]]`, so the brackets around the weights are a pattern.
 
-[The README](../README.md#known-issues) and [the rarer issues](../docs/known-issues.md) list the rest. Those that end in no name have no expected failure yet.
+- **Upgrades.** Runs of the five releases resumed to their digests at ae843198, also with kills. `diff` refuses two sharded ones, as the changelog says. The README's example and the tutorial ran from a wheel there, and from a git URL at 2c3242b8.
+- **The newest libraries** that the Makefile allows had one whole CI, at 12f045dc. Its one failure was [no library's](bugs/upgrade-refused-for-a-namesake-table.md).
+- **Not done:** the cause of the slow copy's failure, two seeds of E7, the [six waits](waits.md), and a run of the later fixes on a GPU.
+- **An unsteady test.** At a load of 84 on 32 cores, the storms with kills of `test_follower_storm.py` once ended with the right bits, but with no machine covered, which the test demands. It is unchanged.
+- **Leads:** `export` gives a state that a failed review has proved spoilt, with exit 0; `export` on a hand-started coordinator's folder finds no checkpoint; optax's `MultiSteps` with an EMA failed a self-test once; a pool's last host twice exited 69 after SIGTERM to all; a loop that first imports torch in a pass needs `--trust` in a new home; an anonymous `mmap` with a heartbeat, a timing in a dict or equal `lil_matrix` values refuse a shrink; a pass's forward hook and one kill exit 4; a method that calls a tokenizer's `enable_truncation` was refused at a fork.
+
+## Failures of CI
 
 The first two sets of fixes landed together at f6679510, which passed CI. A whole CI of the third, at 8b9ffb7b, had 9,686 passed in its main stage, and six failures in all:
 
@@ -26,20 +31,8 @@ The first two sets of fixes landed together at f6679510, which passed CI. A whol
 | Tasks outlived the Slurm script in a new test | Its stand-in does not end them | The test does |
 | Ten slots for eight on each machine | By the count, an audited step | The test allows one audit on each worker. It has had no second reader |
 
-With the newest libraries that pip resolved, among them torch 2.14.1, 352 tests of PyTorch, the Trainer and a silent store passed. No whole CI has run on them, and torch 2.16 is out.
-
-## At 0.6.0
-
-The rest of this page is as of 164f008c. The known issues list what is open, and each bug's file says whether a fix was tried. Many were not.
-
-- **Independent tests of 164f008c:** about 50 clusters with nearly 900 faults lost no commit and changed no bit. 18 promises held, 40 held in part, 3 were broken, and the record does not bear on 68. Of 46 scripts, 32 were right, 4 refused and 10 silently wrong. Five releases resumed to their digests, also with kills. The tutorial ran from a wheel and a git URL at 2c3242b8.
-- **Cases:** 318 of the 327 earlier ones held at 164f008c. Six were skipped, two could not be set up, and [one failed](bugs/restart-hangs-on-shared-disk.md). Neither set ran on the final code.
-- **CI with the newest libraries** that the Makefile allows, at 12f045dc: 9,876 passed in the main stage. `test_a_table_that_is_only_read_is_not_carried` failed, and was not traced. It passes alone with the pinned ones.
-- **No independent test:** the last fixes of pools, audits, forks, older reruns and hung mounts. Those of loggers, evaluations, tars and torch 2.4 had almost none. The changed tests of stalls, the late rank, `lasting` and a fork's later step had no second reader.
-- **Costs, from single runs:** 12 steps beside 100 Polars tables of 8 MB take 4.2 s of CPU for 0.16 s, and twice the memory. Beside 200,000 XML elements, 2.2 s for 0.6 s. A logger's subclass that reads 50,000 rows adds 0.13 s to a log. Indexing 300 tars takes 5.7 s for 4.4 s. The main job was last timed at 08226ef7.
-- **Those checkers on the final source,** beside CI: 3 of 12 runs with faults failed, and were not traced. 24 of 26 upgrades passed. Two sharded ones failed at `diff`, probably since it now refuses the pieces of 0.5.0.
-- **Not done:** the slow copy's cause, two seeds of E7, the [six waits](waits.md), and a run on a GPU, which refused two more starts.
-- **Leads:** a logger's subclass may lose a row at a kill; optax's `MultiSteps` with an EMA failed a self-test once; a pool's last host exited 69 after staggered SIGTERMs once; 12 steps beside 50,000 nested dicts took 31 s; a timing in a dict or equal `lil_matrix` values refuse a shrink; a pass's forward hook and one kill exit 4; a finished job that reads `loss` after its loop exits 1 at a rerun.
+The fourth set was refused at d99829cf, for two failures. Two test files had one name, and [a guess about tables](bugs/upgrade-refused-for-a-namesake-table.md) read other tests' source.
+The first came with a file that was added after the last whole run had begun. The second showed in two whole runs, and was put down to newer libraries without being traced.
 
 ## Independent tests
 
@@ -68,8 +61,18 @@ The rest of this page is as of 164f008c. The known issues list what is open, and
 | Seats, pools and stores | cc2f0322 | 3 | Five storms with 84 faults, and 91 reads of a ledger through 21 kills |
 | Audits and keepers | 7a8effd2 | 4 | Six cases of outvoting, and one storm. A second failed its checker, perhaps through the harness |
 | Changed tests, and the last fixes | 8b9ffb7b | 6 | Single runs of five fixes |
+| Core, scripts and upgrades | 164f008c | Not counted | About 50 clusters with nearly 900 faults lost no commit and changed no bit. 18 promises held, 40 in part, 3 were broken, and the record does not bear on 68. Of 46 scripts, 32 were right, 4 refused and 10 silently wrong |
+| Core, with a checker of every promise | ae843198 | 2 | 68 clusters with about 900 faults lost no commit and changed no bit. 16 promises held, 43 in part, 6 were broken, and the record does not bear on 64 |
+| Forks, audits and upgrades | ae843198 | 5 | 24 of 26 upgrades, and a second reading of the changed tests |
+| Trainer and records | ae843198 | 8 | The weights of every run with faults |
+| Stores and commands | ae843198 | 2 | Backups, full disks, drains and a failing S3 |
+| Carried data | 17142a25 | 5 | 54 scripts through a kill, and 42 of 48 through a fork. Four of the rest were as before, and two may be the checker's |
+| Shared history, drains and loggers | 6f49ccf2 | 4 | Findings and ties in a first step, and moves between pools, hosts and folders |
+| Views, suspects and the secret's proof | 2b09a216 | 3 | 44 of 47 programs with views. The other three were refused before too |
+| Forks, growth and the guard | 543a90c3 | 7 | A fork's metrics |
+T14ROW
 
-In the third set of fixes, about 19 of the last four rows' 23 finds were regressions. Before it, about forty of the finds were caused by the round's own fixes. The commonest cause was a fix that guessed from the source which data to leave out or to put back.
+Of the 19 finds in the rows from 17142a25 to 543a90c3, 15 were regressions, and two fixes were taken back for them. In the third set of fixes, about 19 of 23 were. Before it, about forty of the finds were caused by the round's own fixes. The commonest cause was a fix that guessed from the source which data to leave out or to put back.
 Five of the second fixes were taken back: a pool's rebuild, the audit of a replayed step, a late host's exit, the rule for refilled copies, and a bar's count beside `job.first_step`.
 
 **Changed tests.** Independent readers found these less strict than before:
@@ -94,14 +97,18 @@ The second fixes changed these:
 - An independent reader found three more less strict. The Trainer's `rank_0_logs` now has the one form that its fix knows. `test_edited_inputs.py` checks a member where it checked a list. `test_plain_twins.py` gained a kill and a growth, but lost its plain resume.
 - CI showed races in two tests of SIGTERM and one with ports, and two tests that read other tests' source. An independent reader agreed on the four that it saw. It found one replacement weaker, which now waits as that reader proposed.
 - Two cases of a bar's `total` went with the fix that was taken back.
+- The expected failure of a generator over a cursor wanted an equal fork, and its test now wants a named refusal. An independent reader found that weaker. Readers found the other changes of the last two sets as strict as before.
 - Most of the new tests of carried data were written with their fixes, and were not seen to fail first.
 
 ## What the fixes cost
 
 | `main_job.py --state --refill`, in turns on 32 idle cores | Steps an hour | Peak memory, in MiB |
 | --- | --- | --- |
-| 1c1192f5 | 77,582; 77,653; 81,544 | 1,767 to 1,840 |
-| 08226ef7 | 76,042; 79,086; 81,307 | 1,854 to 1,862 |
+| 1c1192f5 | 63,978; 66,445; 67,290 | 1,836 to 1,840 |
+| e877b057 | 66,433; 68,903; 70,810 | 1,823 to 1,854 |
+
+The whole job, with its start, took 6.6 to 6.9 s for 6.5 to 6.6 s, and 8.5% more CPU time.
+From single runs: 12 steps beside 100 Polars tables of 8 MB take 4.2 s of CPU for 0.16 s, and twice the memory. Beside 200,000 XML elements, 2.2 s for 0.6 s. Indexing 300 tars takes 5.7 s for 4.4 s.
 
 Of 13 scripts' checkpoints, 9 were within 10% of their size under 0.5.0. One grew by 19 MB, for a DataFrame that used to be lost.
 Not measured: a sharded job's weights are now held once for each worker, and every rank of a Trainer runs the whole evaluation. The figures of `benchmarks/large.py` are of one worker for each machine.
@@ -111,4 +118,4 @@ Not measured: a sharded job's weights are now held once for each worker, and eve
 
 With an H200, torch 2.11.0 and Python 3.12, `pytest -m '' tests/device -n 12` passed all 96 tests at afc8fa51, in 240 s.
 It needed wheels of backports.zstd, msgspec, pynacl, cffi, pycparser and setuptools, and `--no-build-isolation`.
-The machine started in one of eleven tries. Later fixes have not run on it.
+The machine started in one of seventeen tries. Later fixes have not run on it.

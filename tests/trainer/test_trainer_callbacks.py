@@ -335,7 +335,7 @@ def test_nor_does_the_last_row_in_tensorboard(shell):
     program = PROGRAM.format(callback=callback, seed=0)
     program = program.replace("max_steps", "eval_strategy='steps', eval_steps=8, max_steps")
     (shell.folder / "train.py").write_text(program)
-    heard = rows(run(shell, "--until", 8, code=75), run(shell))
+    heard = rows(run(shell, "--until", 9, code=75), run(shell))
     assert sorted(int(step) for step, _ in heard) == list(range(1, 13))
 
 
