@@ -1,13 +1,11 @@
-# A job could not grow if each pass made its rank's path behind a flag
+# A job cannot grow if each pass makes its rank's path behind a flag (open)
 
 **Found by** an independent test, on real processes. No release had it.
 
-**How it showed.** Each pass had `if self.enabled: self.path = f"pred_{rank}_{n}.npy"`, and wrote to that path. A long job or a fork of one worker exited 2 with two.
+**How it shows.** Each pass has `if self.enabled: self.path = f"pred_{rank}_{n}.npy"`, and writes to that path. A long job or a fork of one worker exits 2 with two.
 
-**Cause.** [The fix of rank 0's cached path](new-rank-takes-path-behind-hasattr.md) took any such `if` for one that may hold only once.
+**Cause.** [The fix of rank 0's cached path](new-rank-takes-path-behind-hasattr.md) takes any such `if` for one that may hold only once.
 
-**Fix.** The path is spared if the test has only settings that no pass has changed, the rest of that block reads it, no other carried text has it, and elsewhere only rank 0 reads it. A new rank then makes its own before each use. A setting's `if` inside one that may hold once counts as the outer one.
+**The attempt that failed.** It spared the path if the test had only settings that no pass had changed, the rest of that block read it, no other carried text had it, and elsewhere only rank 0 read it. That mended this case, but [gave new ranks rank 0's file](flag-gives-new-rank-the-first-ones-writer.md) in four forms of program, and turned the refusal of a fifth into a crash. A wrong result is worse than a refusal, so it was undone.
 
-**Tests.** `test_a_job_grows_if_each_pass_makes_its_path_behind_a_setting`, and the two before it in `tests/state/test_made_texts.py`.
-
-**Cost.** None. Words are matched without their scopes, so a namesake that is read elsewhere still needs `--recover origin`, as does a test with a call or `==`.
+**Test.** An expected failure in `tests/open/test_grown_paths.py`.

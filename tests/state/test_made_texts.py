@@ -7,7 +7,6 @@ import pytest
 
 from samestep.state.outside.former_paths import FormerPaths
 from tests.interface.small_jobs import run, write
-from tests.state.test_older_carried_data import programs_sources
 from tests.state.test_restored_data import program
 
 __all__ = ["program"]
@@ -193,73 +192,6 @@ def test_a_new_rank_that_would_not_make_its_path_lacks_it(program, guard):
     assert not program.run(alone, 3, rank=0, size=2).carried.lost
 
 
-SAVER = """
-class Saver:
-    enabled = True
-
-    def save(self, rank, n):
-        if self.enabled:
-            self.path = f"pred-{rank}-{n}"
-            keep(self.path)
-x = Saver()
-"""
-FLAGS = "on, x = True, types.SimpleNamespace(on=True, path='')"
-MAKES = "x.path = f'pred-{job.rank}-{n}'; see(x.path)"
-
-
-@pytest.fixture
-def grown(program, monkeypatch):
-    monkeypatch.setattr("samestep.state.outside.made_texts.own_sources", programs_sources)
-
-    def second_rank(before, inside):
-        return program.run(program.write(before, inside).run(), 3, rank=1, size=2)
-
-    return second_rank
-
-
-@pytest.mark.parametrize(
-    ("before", "inside"),
-    [
-        (SAVER.replace("keep", "see"), "x.save(job.rank, n)"),
-        (FLAGS, f"if on: {MAKES}"),
-        (f"{FLAGS}; import os", f"if on and x.on: {MAKES}; assert os.path.basename(x.path)"),
-        (FLAGS, f"if x.on: {MAKES}\nif job.rank == 0: see(x.path)"),
-    ],
-)
-def test_a_new_rank_makes_a_path_anew_behind_a_setting(grown, before, inside):
-    new = grown(before, inside)
-    assert not new.carried.lost
-    assert new.seen == {n: [repr((f"pred-1-{n}",))] for n in range(3, 9)}
-
-
-@pytest.mark.parametrize(
-    "inside",
-    [
-        f"if x.on: {MAKES}; x.on = False",
-        f"if on: {MAKES}\non = False",
-        f"if not n: {MAKES}",
-        f"if n == 0:\n  if on: {MAKES}",
-        f"if state['log'] == []: {MAKES}; state['log'] += [1]",
-        f"def begin():\n  if on: {MAKES}\nn or begin(); see(x.path)",
-        f"def begin():\n  if on: {MAKES}\nn or begin(); see(getattr(x, 'path'))",
-        f"def begin():\n  if on: {MAKES}; x.file = x.path\nn or begin(); see(x.file)",
-        f"def begin():\n  if on: {MAKES}\nn or begin()\nif local_rank == 0: see(x.path)",
-        "def begin():\n  if on: x.path = f'pred-{job.rank}'\nn or begin(); see(vars(x))",
-    ],
-)
-def test_a_flag_does_not_give_a_new_rank_the_first_ones_path(grown, inside):
-    assert "x.path" in grown(f"{FLAGS}; local_rank = 0", inside).carried.lost
-
-
-@pytest.mark.slow
-def test_a_job_grows_if_each_pass_makes_its_path_behind_a_setting(shell):
-    write(shell, before=SAVER.replace("keep", "once"), loop="x.save(job.rank, n)")
-    run(shell, "--until", 6, workers=1, code=75)
-    run(shell, workers=2)
-    made = {f"pred-{rank}-{n}" for rank in (0, 1) for n in range(6 * rank, 12)}
-    assert {each.name for each in shell.folder.glob("pred-*")} >= made
-
-
 @pytest.mark.slow
 @pytest.mark.parametrize("guard", ["not hasattr(log, 'path')", "n == 0"])
 def test_a_job_that_has_grown_writes_a_file_for_each_rank(shell, guard):
@@ -270,6 +202,35 @@ def test_a_job_that_has_grown_writes_a_file_for_each_rank(shell, guard):
         assert "`log.path`" in run(shell, workers=2, code=2).err
     run(shell, *["--recover", "origin"] * (guard == "n == 0"), workers=2)
     assert {each.name for each in shell.folder.glob("log-*")} == {"log-0", "log-1"}
+
+
+WRITER = """
+class Writer:
+    def __init__(self, file): self.file = file
+    def put(self, rank):
+        with open(self.file, "a") as file: file.write(str(rank))
+
+class Saver:
+    def __init__(self): self.enabled, self.out = True, None
+    def begin(self, rank):
+        if self.enabled:
+            self.path = f"pred-{rank}.txt"
+            self.out = Writer(self.path)
+    def save(self, rank):
+        if self.out is None: self.begin(rank)
+        self.out.put(rank)
+x = Saver()
+"""
+
+
+@pytest.mark.slow
+def test_a_new_rank_does_not_get_the_writer_that_the_first_made_behind_a_flag(shell):
+    write(shell, before=WRITER, loop="x.save(job.rank)")
+    run(shell, "--until", 6, workers=1, code=75)
+    assert "`x.path`" in run(shell, workers=2, code=2).err
+    run(shell, "--recover", "origin", workers=2)
+    for rank in "01":
+        assert set((shell.folder / f"pred-{rank}.txt").read_text()) == {rank}
 
 
 def test_a_new_rank_gets_a_text_that_it_would_not_make_again(program):

@@ -411,7 +411,7 @@ class Carried:
             restore.failed.add(WAIT)
         restore.failed |= self._taken_over(data, share.afresh, rank)
         if share.common and len(data) == 1:
-            restore.failed |= made_once_for_one_rank(share.common, self._census)
+            restore.failed |= made_once_for_one_rank(share.common)
         other = self._preamble.compare([*share.own, *share.common]) if self._preamble else ()
         stale = {MADE + name for name in other}
         lost = dict.fromkeys(sorted({*restore.failed, *share.unsaved, *stale}), ALL_STEPS)

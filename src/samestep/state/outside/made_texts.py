@@ -22,7 +22,6 @@ from samestep.state.outside.kinds import is_a
 from samestep.state.outside.parts.base import BASES, Items
 from samestep.state.outside.plain import plain_value
 from samestep.state.outside.relative import own_sources, scopes_in, word_of
-from samestep.state.outside.remade import is_behind_settings, is_used_only_here
 
 _LONGEST, _MOST_SETTINGS = 300, 2000
 _VARIABLE = re.compile(r"""(?:environ(?:\.get)?|getenv)[(\[]["'](\w+)""")
@@ -130,38 +129,15 @@ def made_for_one_rank(changes: list[Change]) -> set[str]:
     return {x.name for x in changes if x.word in words and "0" in _text_of(x.node)}
 
 
-def made_once_for_one_rank(changes: list[Change], census: Census) -> set[str]:
-    """The paths with a 0 in them that every rank may make only once, from its rank, by name.
-
-    One behind a setting is spared if each of its uses comes straight after it is made.
-    """
-    nodes = [x for text in own_sources().values() for x in ast.walk(scopes_in(text)[0])]
-    texts = [(x, _text_of(x.node)) for x in changes]
-    paths = [(x, text) for x, text in texts if "0" in text and " " not in text]
-    knowns = (*census.roots.values(), *census.all()) if paths else ()
-    settings = {key for x in knowns if not x.was_held for key in x.marks}
-    settings -= {x.word for x in changes}
-    copied = {x.word for x, path in paths if sum(path in text for _, text in texts) > 1}
+def made_once_for_one_rank(changes: list[Change]) -> set[str]:
+    """The paths with a 0 in them that every rank may make only once, from its rank, by name."""
     words = set[str]()
-    for node in nodes:
-        if type(node) is not ast.If or not _may_hold_once(node.test):
-            continue
-        if any(_RANK.search(word_of(x)) for x in ast.walk(node.test)):
-            continue
-        is_steady = is_behind_settings(node, settings)
-        for each in node.body if is_steady else _past_settings(node.body, settings):
-            made = _made_from_a_rank(each)
-            if made & copied or not (made and is_steady and is_used_only_here(each, node, nodes)):
-                words |= made
-    return {x.name for x, _ in paths if x.word in words}
-
-
-def _past_settings(body: list[ast.stmt], settings: set[str]) -> Iterator[ast.stmt]:
-    for each in body:
-        if type(each) is ast.If and is_behind_settings(each, settings):
-            yield from _past_settings(each.body, settings)
-        else:
-            yield each
+    for node in (x for text in own_sources().values() for x in ast.walk(scopes_in(text)[0])):
+        if type(node) is ast.If and _may_hold_once(node.test):
+            is_for_some = any(_RANK.search(word_of(x)) for x in ast.walk(node.test))
+            words.update(*map(_made_from_a_rank, [] if is_for_some else node.body))
+    texts = ((x.name, _text_of(x.node)) for x in changes if x.word in words)
+    return {name for name, text in texts if "0" in text and " " not in text}
 
 
 def _made_from_a_rank(node: ast.AST) -> set[str]:
