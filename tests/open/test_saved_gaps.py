@@ -55,6 +55,17 @@ def test_a_kill_is_survived_after_a_subprocess_has_rewritten_an_input_read_by_de
 
 @open_bug("fork-after-the-last-state-is-unchecked")
 def test_a_fork_after_the_last_recorded_state_has_the_jobs_state(shell):
+    before = 'state["large"], rate = np.zeros(3 << 20), int(os.environ.get("RATE", 0))'
+    write(shell, before=before, loop="state['w'] += rate * (n >= 9); assert n < 10")
+    shell.environment["RATE"] = "1"
+    run(shell, workers=1, code=1)
+    del shell.environment["RATE"]
+    shell.run("fork", "run", "--at", 10, "--dir", "fork")
+    expect(samestep.load_state(shell.folder / "fork", 10)["w"][0] == 11)
+
+
+@open_bug("fork-after-the-last-state-is-unchecked")
+def test_so_has_one_whose_update_looked_at_a_file_that_is_gone(shell):
     loop = "state['w'] += n >= 9 and os.path.exists('boost'); assert n < 10"
     write(shell, before='state["large"] = np.zeros(3 << 20)', loop=loop)
     (shell.folder / "boost").touch()

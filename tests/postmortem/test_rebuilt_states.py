@@ -8,6 +8,7 @@ from functools import partial
 import pytest
 
 import samestep
+from samestep.postmortem.ledger_reader import LedgerReader
 from samestep.storage.run_files import RunFiles
 from tests.interface import small_jobs
 from tests.interface.small_jobs import status, write
@@ -153,37 +154,23 @@ def test_a_state_after_an_edit_checks_a_fork_before_it(shell):
     assert "'average' is not what it was" in refused.err
 
 
-def crash_with_a_rate(shell, *, resumed_with="1"):
-    """No result depends on the updates that use it, and no state is recorded after them."""
-    before = f"""
-        {LARGE}
-        rate = int(os.environ.get("RATE", 0))
-        others = os.getenv("WORLD_SIZE"), os.getenv("HUB_TOKEN")
-        os.environ["MARK"] = str(os.getpid())
-    """
-    write(shell, before=before, loop="state['average'] += rate * (n >= 9); assert n < 10")
-    shell.environment |= {"RATE": "1", "HUB_TOKEN": "old"}
-    run(shell, "--until", 4, code=75)
-    shell.environment["RATE"] = resumed_with
+def test_a_fork_before_a_crash_may_give_a_variable_another_value(shell):
+    own = "import uuid; os.environ['RUN_ID'] = uuid.uuid4().hex; name = os.environ['RUN_ID']"
+    loop = "state['average'] = 0.9 * state['average'] + n; assert n < 10"
+    write(shell, before=f"{LARGE}\n{own}", loop=loop)
     run(shell, code=1)
+    shell.run("fork", "run", "--at", 10, "--dir", "fork")
+    assert average(shell, "fork", 10) == true_average(10)
 
 
-def test_a_fork_that_no_state_can_check_needs_the_jobs_variables(shell):
-    crash_with_a_rate(shell)
-    del shell.environment["RATE"]
-    refused = shell.run("fork", "run", "--at", 10, "--dir", "fork", code=2)
-    assert "RATE" in refused.err
-    (earlier,) = re.findall(r"`samestep fork RUN --at (\d+)", refused.err)
-    shell.run("fork", "run", "--at", earlier, "--dir", "fork")
-    assert average(shell, "fork", int(earlier)) == 0
-
-
-@pytest.mark.parametrize("rate", ["1", "2"])
-def test_it_needs_only_those_that_the_step_had_and_no_credential(shell, rate):
-    crash_with_a_rate(shell, resumed_with=rate)
-    shell.environment |= {"HUB_TOKEN": "new", "UNNAMED": "1"}
-    shell.run("fork", "run", "--at", 10, "--dir", "fork", "--workers", 1)
-    assert average(shell, "fork", 10) == int(rate)
+def test_the_ledgers_start_tells_nothing_of_a_variable_that_the_program_reads(shell):
+    write(shell, before="password = os.environ['DB_PASS']")
+    starts = []
+    for password in "summer", "winter":
+        shell.environment["DB_PASS"] = password
+        run(shell, workers=1, folder=password)
+        starts.append(LedgerReader.read(shell.folder / password).start)
+    assert starts[0] == starts[1]
 
 
 @pytest.mark.parametrize("at", [20, 25])

@@ -8,6 +8,3 @@ class Aspect(StrEnum):
     GRADIENTS = "requires_grad"
     LAYERS = "settings"  # A layer's own, such as a dropout's `p`.
     CONTENTS = "contents"  # All else under a top-level key.
-
-
-VARIABLES = "variables"  # Beside those, the key of the environment's. They are no part of a state.

@@ -28,7 +28,6 @@ from samestep.core.entries import (
 )
 from samestep.core.errors import Exit, UsageError
 from samestep.core.keepers import of_higher_ranks
-from samestep.core.setup import VARIABLES
 from samestep.launcher.supervisor import RunResult
 from samestep.postmortem.ledger_reader import LedgerReader
 from samestep.postmortem.rerun import (
@@ -108,8 +107,6 @@ def create_fork(
                 if not rebuilt.same_program and at and ledger.state(at) is None:
                     own = rebuilt.checked and own_state(at, files, ledger, workers, trust=trust)
                     _require_state(ledger, at, rebuilt, own or None)
-                if not rebuilt.checked:
-                    _require_variables(ledger, at, rebuilt)
                 source = rebuilt.files
                 checkpoint = _copy_checkpoint(source, source.history(), at, folder, job)
         elif _doubts_modes(ledger, checkpoint, folder) and _is_of_old_release(ledger, at):
@@ -155,18 +152,6 @@ def _require_state(ledger: LedgerReader, at: int, rebuilt: Rerun, own: int | Non
         )
     if rebuilt.state(at) != own:
         RunResult(Exit.NOT_REPRODUCIBLE, other_state(at)).exit()
-
-
-def _require_variables(ledger: LedgerReader, at: int, rebuilt: Rerun) -> None:
-    """No state can show whether the last updates have used them. Up to 0.5, none was recorded."""
-    was, now = rebuilt.start, rebuilt.files.history().last_recorded
-    theirs, ours = (each.setup.get(VARIABLES, {}) for each in (was, now or was))
-    if names := [name for name, digest in theirs.items() if ours.get(name, digest) != digest]:
-        raise UsageError(
-            f"{UNRECORDED} {at}, so nothing can show that the program rebuilds the one that the "
-            f"job had with another {listed(names)} in its environment. Fork with the job's "
-            f"variables, or use {fork_before(ledger.history, at - 1)}"
-        )
 
 
 def _doubts_modes(ledger: LedgerReader, checkpoint: Checkpoint, folder: Path) -> bool:

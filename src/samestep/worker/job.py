@@ -33,7 +33,7 @@ from samestep.worker.prepare.preparers import PREPARERS, Prepare, Preparers
 from samestep.worker.session import Session, session
 from samestep.worker.sharded.sharded import Sharded
 from samestep.worker.start import first_rank
-from samestep.worker.start.environment import describe, named_variables, own_files, started_as
+from samestep.worker.start.environment import describe, own_files, started_as
 from samestep.worker.start.program import Program
 from samestep.worker.step import Part, Step
 from samestep.worker.streams import BEFORE_PARTS
@@ -103,7 +103,7 @@ def join(
         inputs=files.inputs,
         altered=files.altered,
         harmless=(),
-        setup=setup_digests(kept.values, kept.modes.first()) | named_variables(files),
+        setup=setup_digests(kept.values, kept.modes.first()),
     )
     return Job(link, start, corpus, kept)
 

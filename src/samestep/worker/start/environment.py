@@ -2,7 +2,6 @@
 
 import os
 import platform
-import re
 import sys
 from contextlib import suppress
 from functools import cache
@@ -12,23 +11,15 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from samestep.core.entries import SourceFile, digest_of
+from samestep.core.entries import SourceFile
 from samestep.core.messages.agents import Findings
 from samestep.core.os_text import storable
-from samestep.core.setup import VARIABLES
 from samestep.device import cuda
-from samestep.state.outside.parts.process import is_credential
 from samestep.state.tensors import imported_torch
 from samestep.system.own_code import is_own_file
 from samestep.worker.start import restart
 from samestep.worker.start.files import digested
 from samestep.worker.start.program import Program
-
-_READ = re.compile(
-    rb"""(?:environ\.get|environ\.pop|getenv)\(\s*["'](\w+)|environ\[["'](\w+)["']\](?!\s*=[^=])"""
-    rb"""|["'](\w+)["'] (?:not )?in (?:os\.)?environ"""
-)
-_OF_A_PLACE = re.compile(r".*(RANK|WORLD_SIZE)|CUDA_VISIBLE_DEVICES|SAMESTEP_.*")
 
 
 class OwnFiles(NamedTuple):
@@ -91,17 +82,6 @@ def describe() -> dict[str, str]:
         facts["torch threads"] = str(torch.get_num_threads())
         facts["torch cpu"] = torch.backends.cpu.get_cpu_capability()
     return facts | cuda.describe()
-
-
-def named_variables(files: OwnFiles) -> dict[str, dict[str, int]]:
-    """For `Start.setup`, the environment's variables that the source reads by name, if any.
-
-    Each digest is short, so that it tells little of a value that is a secret.
-    """
-    spelled = {b"".join(x).decode() for text in files.texts.values() for x in _READ.findall(text)}
-    names = sorted(x for x in spelled if not (_OF_A_PLACE.fullmatch(x) or is_credential(x)))
-    digests = {name: digest_of(ascii(os.environ.get(name))) & 0xFFFF for name in names}
-    return {VARIABLES: digests} if digests else {}
 
 
 def with_files(findings: Findings) -> Findings:

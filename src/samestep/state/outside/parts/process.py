@@ -95,10 +95,6 @@ _CREDENTIAL = re.compile(
 _LOADS = "LOAD_NAME", "LOAD_GLOBAL", "LOAD_FAST", "LOAD_DEREF"
 
 
-def is_credential(variable: str) -> bool:
-    return bool(_CREDENTIAL.fullmatch(_ENVIRON + variable))
-
-
 class Process(Frame):
     """Its parts are those settings that differ from what they were when the loop began."""
 
