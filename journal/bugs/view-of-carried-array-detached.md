@@ -10,12 +10,12 @@ the rest of that epoch stayed 0 in `blocks`, with exit 0.
 **Fix.** A save notes the memory of each array and tensor that it writes out. If one lies within another, it searches again, and writes that one as a view (`views.py`).
 Addresses also show the views that name no such base, as after `reshape`, `detach` or `numpy`.
 
-- Views that overlap, and lie in no carried array, get a new host that spans them.
+- Views that overlap, and lie in no carried array, are [saved with their places in one memory](overlapping-views-save-their-gaps.md).
 - A view may hold objects, be trained, or have attributes.
 - The host may be an array that the program began with. While that is unchanged it is not saved, so the view's values are. The view is then made only if the new process has those values there, since a program may make its array from `job.first_step`.
 
-**Cost.** Three new kinds of node. A checkpoint with such a view takes two searches: 0.30 s of CPU for 0.29 s, with 64 MB. Beside 100,000 small arrays, any checkpoint that holds a new array takes 1.9 s for 1.1 s. These are single runs on a busy host.
-Views with gaps that overlap are saved with those gaps. None of it has run on a GPU.
+**Cost.** Three new kinds of node. A checkpoint with such a view takes two searches: 0.30 s of CPU for 0.29 s, with 64 MB. These are single runs on a busy host.
+None of it has run on a GPU.
 
 **What is left** is [two kinds of view of objects](view-of-carried-array-detached-rest.md).
 

@@ -13,6 +13,7 @@ import pytest
 from samestep.core.carried import EFFECT, GATHERED, UNKNOWN_PYTHON, WAIT
 from samestep.state.outside import carried, interpreter, judge, roots
 from samestep.state.outside.parts import running
+from samestep.state.outside.views import hosts_among
 from tests.interface.small_jobs import run, write
 from tests.state.test_restored_data import HELD, METER, program
 
@@ -239,6 +240,41 @@ def test_a_new_rank_gets_a_list_that_is_common_though_one_rank_holds_an_item(
     new = program.run(ranks[0], 3, saved=[each.data[3] for each in ranks], rank=2, size=3)
     rows = range(9) if value == "n" else range(5, 11)
     assert new.seen[8] == [repr(([np.full(2, each) for each in rows], None))]
+
+
+BESIDE_A_RANKS_OWN = {
+    "gaps": "c = np.full((6, 10), job.rank); c[:, :5] = n; a, z = c[:, :4], c[:, 1:5]",
+    "columns": "c = np.full((2, 99), job.rank); c[:, :70] = n; a, z = 0, [*c.T[:70]]",
+    "an overlap": "c = np.arange(20) + n; a, z = c[job.rank : 8 + job.rank], c[4:14]",
+    "an overlap on one rank": "c = np.arange(20) + n; a, z = c[: 6 - 3 * job.rank], c[4:14]",
+    "objects": "a = c = np.array([job.rank, 2, n], object); z = c[1:]",
+    "a trained view": "a = c = torch.tensor([job.rank, 2.0, n]); z = c[1:].data.requires_grad_()",
+}
+
+
+@pytest.mark.parametrize("case", BESIDE_A_RANKS_OWN)
+def test_a_new_rank_gets_a_common_view_of_memory_in_which_ranks_differ(program, case):
+    before, made = "a = z = None", BESIDE_A_RANKS_OWN[case]
+    if "torch" in made:
+        pytest.importorskip("torch")
+        before += "; import torch"
+    program.write(before, f"if n == 1: {made}; del c\nstr(a); see(z)")
+    ranks = [program.run(rank=rank, size=2) for rank in (0, 1)]
+    new = program.run(ranks[0], 3, saved=[each.data[3] for each in ranks], rank=2, size=3)
+    assert new.seen[8] == ranks[0].seen[8]
+
+
+def test_overlapping_views_are_saved_without_their_gaps(program):
+    inside = "see(a, b)\na = np.ones((100, 1000))[:, 0]; b = a[:]"
+    assert 800 < len(program.write("a = b = 0", inside).run().data[8]) < 3000
+
+
+def test_a_save_reads_no_constant_array_for_views_that_lie_elsewhere():
+    firsts, read = [np.zeros(4) for _ in range(9)], []
+    view = firsts[3][1:]
+    hosts = hosts_among([(view, view)], firsts, lambda each: read.append(id(each)) or each)
+    assert read == [id(firsts[3])]
+    assert hosts[id(view)][0] is firsts[3]
 
 
 NAMED = {

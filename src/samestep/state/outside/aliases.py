@@ -34,6 +34,18 @@ def alike_but_for_aliases(ranks: list[list[Change]], agreed: Collection[str]) ->
     return found
 
 
+def unplaced(node: Node) -> Node:
+    """Without the places of arrays in a `views.Memory`, which a rank's own arrays may decide."""
+    match node:
+        case ["within", list(axes), str(), int(), int(), list()] if set(map(type, axes)) <= {int}:
+            return axes
+        case list():
+            return [*map(unplaced, node)]
+        case dict():
+            return {key: unplaced(item) for key, item in node.items()}
+    return node
+
+
 def _lists_in(node: Node) -> Iterator[list[Any]]:
     todo = [node]
     for each in todo:

@@ -156,8 +156,8 @@ class Search:
 
     def hosts(self) -> Hosts:
         """The views that it has saved as copies. A search that is given them keeps them views."""
-        firsts = ((each, self._sampler.readable(each)) for each in self._arrays)
-        return hosts_among(self._encoder.copied, firsts) if self._encoder.copied else {}
+        copied = self._encoder.copied
+        return hosts_among(copied, self._arrays, self._sampler.readable) if copied else {}
 
     def _reach(self, title: Title, key: str, steps: tuple[int, ...], value: Any) -> Path | None:
         """The path of a value that the census has. That value is then searched too."""

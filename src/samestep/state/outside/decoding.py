@@ -18,6 +18,7 @@ import numpy as np
 from numpy.lib.array_utils import byte_bounds
 from numpy.lib.stride_tricks import as_strided
 
+from samestep.device import arrays
 from samestep.device.arrays import copy_of, memory_at, view_in
 from samestep.state import generators
 from samestep.state.jax import values as jax
@@ -33,7 +34,13 @@ from samestep.state.outside.plain import Node, plain_value, raw_dtype
 from samestep.state.outside.recipes import MAKERS
 from samestep.state.outside.samples import Sampler
 from samestep.state.outside.saved import Saved
-from samestep.state.tensors import imported_torch, tensor_copy, tensor_on_storage, view_of
+from samestep.state.tensors import (
+    imported_torch,
+    new_tensor,
+    tensor_copy,
+    tensor_on_storage,
+    view_of,
+)
 
 _BLANKS: dict[str, Any] = {kind.__name__: kind for kind in (*QUEUES, io.BytesIO, io.StringIO)}
 
@@ -44,6 +51,7 @@ class Decoder:
     def __init__(self, saved: Saved, find: Callable[[Path], Any]) -> None:
         self._saved, self._find, self._label = saved, find, ""
         self._built: dict[tuple[str, int], Any] = {}
+        self._memories: dict[tuple[str, bool], Any] = {}
         self._moves: list[Callable[[], None]] = []
 
     def decode(self, node: Node, label: str) -> Any:
@@ -110,6 +118,13 @@ class Decoder:
                 return self._original_of(self._new(rest, key), tuple(path))
             case ["record", kind, *rest]:
                 return _frozen(self._value(kind), self._value(["items", *rest]))
+            case ["array", content, ["within", _, *place]]:
+                return self._within(self._value(content), place, np.zeros)
+            case ["tensor", content, ["within", _, *place], flags, grad, attributes]:
+                view = self._within(
+                    self._value(content), place, arrays.empty if flags[0] else _storage
+                )
+                return self._tensor(tensor_on_storage(view), flags, grad, attributes)
             case ["array", content, axes]:
                 return _in_order(self._value(content), axes, lambda each: each.copy())
             case ["tensor", content, axes, flags, grad, attributes]:
@@ -155,6 +170,20 @@ class Decoder:
             case ["blank", name, option, parts]:
                 return self._filled(_blank(name, self._value(option), list(parts)), parts)
         raise CannotSave
+
+    def _within(self, elements: Any, place: list[Any], make: Callable[..., Any]) -> Any:
+        """A copy, in a memory that others share. See `views.Memory`."""
+        (name, size, offset, strides), of_objects = place, elements.dtype == object
+        unit = np.dtype(object if of_objects else np.uint8)
+        if (key := (name, of_objects)) not in self._memories:
+            self._memories[key] = (np.zeros if of_objects else make)((size // unit.itemsize,), unit)
+        if of_objects:
+            first, *steps = (each // unit.itemsize for each in (offset, *strides))
+            view = _view_of_objects(self._memories[key], elements.shape, first, steps)
+        else:
+            view = view_in(self._memories[key], elements.shape, elements.dtype, offset, strides)
+        arrays.copy(view, elements)
+        return view
 
     def _tensor(self, elements: Any, flags: list[bool], grad: Node, attributes: Any) -> Any:
         value, (_, is_parameter, is_trained) = elements.detach(), flags
@@ -252,6 +281,10 @@ def _view(base: Any, dtype: Any, shape: list[int], offset: int, strides: list[in
     is_one_piece = whole.flags.forc
     memory = whole.ravel("K").view(np.uint8) if is_one_piece else memory_at(low, high - low, whole)
     return view_in(memory, shape, dtype, offset, strides)
+
+
+def _storage(shape: tuple[int, ...], dtype: Any) -> Any:
+    return view_of(new_tensor(shape, dtype).zero_())
 
 
 def _view_of_objects(base: Any, shape: list[int], first: int, steps: list[int]) -> Any:

@@ -42,7 +42,7 @@ from samestep.state.outside.parts.tables import Cells, parts_of_table
 from samestep.state.outside.plain import AS_THEY_ARE, NOT_PLAIN, Node, dtype_node, plain_node
 from samestep.state.outside.recipes import STEP, recipe_of
 from samestep.state.outside.samples import Sampler
-from samestep.state.outside.views import Hosts
+from samestep.state.outside.views import Hosts, Memory
 from samestep.state.tensors import imported_torch
 
 NATIVE_BASES: tuple[Any, ...] = defaultdict, *BASES, SimpleNamespace, object
@@ -109,6 +109,7 @@ class Encoder:
         self._sampler, self._saved, self._modules = sampler, sampler.saved, modules
         self._whole, self._hosts = whole, hosts or {}
         self.copied: list[tuple[Any, Any]] = []  # The arrays written out. See `hosts_among`.
+        self._memories: dict[Memory, str] = {}  # A name for each.
         self._cells: dict[int, str | None] = {}  # Of the function at hand. See `running_cells`.
         self._written: dict[int, tuple[Node, Any]] = {}  # It holds the values, so no id is reused.
 
@@ -304,11 +305,9 @@ class Encoder:
             raise CannotSave
         if view := self._view(value, array if is_tensor else value):
             return view
-        host, _, memory = self._hosts.get(id(value), (None, None, None))
-        if host is None:
-            return self._copy(value, array)
-        if memory is not None:
-            return self._placed(value, array, self._node(host), memory)
+        host, _ = self._hosts.get(id(value), (None, None))
+        if host is None or type(host) is Memory:
+            return self._copy(value, array, host)
         known = self._census.find(host, self._saved)
         path, whole = known.path if known else self._in_bulk(host), self._sampler.readable(host)
         if path is None or (known and CONTENT in known.carried):
@@ -316,14 +315,24 @@ class Encoder:
         copy = self._copy(value, array)  # The host is not saved, and may differ in a new process.
         return ["copy_or_view", copy, self._placed(value, array, ["first", path], whole)]
 
-    def _copy(self, value: Any, array: Any) -> list[Node]:
+    def _copy(self, value: Any, array: Any, memory: Memory | None = None) -> list[Node]:
         if type(value) is np.memmap and is_a(value.base, mmap) and value.mode == "r":
             order = "C" if value.flags.c_contiguous else "F"
             place = str(value.filename), value.dtype, "r", value.offset, value.shape, order
             return ["mapped", self._node(place)]
         content = self._elements(array)
         self.copied.append((value, array))
-        axes = sorted(range(array.ndim), key=lambda axis: -abs(array.strides[axis]))
+        axes: Node = sorted(range(array.ndim), key=lambda axis: -abs(array.strides[axis]))
+        if memory:
+            name = self._memories.setdefault(memory, f"{self._label} {len(self._memories)}")
+            axes = [
+                "within",
+                axes,
+                name,
+                memory.size,
+                array.ctypes.data - memory.low,
+                array.strides,
+            ]
         if is_a(value, np.ndarray):
             return ["array", content, axes]
         return ["tensor", content, axes, *self._beside_elements(value)]

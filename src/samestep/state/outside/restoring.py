@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from samestep.core.carried import NOTHING_SINCE
 from samestep.core.errors import DataError
 from samestep.state import generators
-from samestep.state.outside.aliases import alike_but_for_aliases
+from samestep.state.outside.aliases import alike_but_for_aliases, unplaced
 from samestep.state.outside.census import Census, Known, Path, parts_of
 from samestep.state.outside.changes import Change, has_place
 from samestep.state.outside.decoding import Decoder
@@ -124,7 +124,7 @@ def share_of(
             name: x
             for name, x in agreed.items()
             if name in theirs
-            if _values(x) == _values(theirs[name]) or any_will_do([x, theirs[name]])
+            if _are_alike(x, theirs[name]) or any_will_do([x, theirs[name]])
         }
         names.update(change.name for change in other.changes if not change.is_quiet)
     common = [change for change in first.changes if change.name in agreed]
@@ -148,6 +148,17 @@ def _since(data: bytes) -> int:
     if data and data[0] in (_OLDER, VERSION):
         return msgspec.msgpack.decode(memoryview(data)[1:], type=_Head).since
     return read_load(data).since
+
+
+def _are_alike(ours: list[Change], theirs: list[Change]) -> bool:
+    one, other = _values(ours), _values(theirs)
+    if one != other and (b"within" in one or b"within" in other):
+        with suppress(RecursionError):
+            one, other = (
+                _values([replace(x, node=unplaced(x.node)) for x in each])
+                for each in (ours, theirs)
+            )
+    return one == other
 
 
 def _values(changes: list[Change]) -> bytes:

@@ -3,21 +3,30 @@
 It goes by addresses, since a view need not name its host as its base.
 """
 
+from bisect import bisect_left
 from collections import deque
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
+from contextlib import suppress
 from itertools import combinations, compress
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.lib.array_utils import byte_bounds
 
-from samestep.device.arrays import memory_at, on_device
-from samestep.state.tensors import imported_torch, is_tensor, tensor_on_storage
+from samestep.state.outside.kinds import attributes_of, is_a
+from samestep.state.tensors import imported_torch, skew_of
 
-# By a view's id: its host, itself, so no id is reused, and the memory that a new host stands for.
-Hosts = dict[int, tuple[Any, Any, Any]]
+Hosts = dict[int, tuple[Any, Any]]  # By a view's id: its host, and itself, so no id is reused.
 _address = object.__hash__  # A class of the program may have a hash of its own, or none.
 _MOST_COMPARED, _MOST_WORK = 64, 10_000  # These bound the time for arrays that interleave.
+_ALIGNMENT = 16
+
+
+class Memory(NamedTuple):
+    """A host that is not saved. Each array in it is saved as a copy, with its place."""
+
+    low: int
+    size: int
 
 
 class _Span(NamedTuple):
@@ -36,39 +45,73 @@ def arrays_among(values: Collection[Any]) -> Iterator[Any]:
     return compress(values, map(ids.__contains__, map(_address, map(type, values))))
 
 
-def hosts_among(copied: Iterable[tuple[Any, Any]], firsts: Iterable[tuple[Any, Any]]) -> Hosts:
-    """Each value comes with an array on its memory. Any process has the `firsts`.
+def hosts_among(
+    copied: list[tuple[Any, Any]], firsts: Iterable[Any], readable: Callable[[Any], Any]
+) -> Hosts:
+    """Each copied value comes with an array on its memory. Any process has the `firsts`.
 
-    Views that overlap, and lie in none of these, get a new host that spans them.
+    Views that overlap, and lie in none of these, get a `Memory` that spans them. So does a view of
+    objects or a trained one, with its copied host, which a new rank may lack.
     """
+    near = ((each, readable(each)) for each in _around(copied, firsts))
     spans = [
         _Span(*byte_bounds(array), value, array, is_copied)
-        for is_copied, pairs in ((False, firsts), (True, copied))
+        for is_copied, pairs in ((False, near), (True, copied))
         for value, array in pairs
         if array is not None and array.size and (array.dtype == object or not array.dtype.hasobject)
     ]
     found: Hosts = {}
-    host, end, others = None, 0, []
+    host, end, is_host_copied = None, 0, False
+    others: list[_Span] = []
+    of_objects: list[_Span] = []
     with_gaps = deque[_Span](maxlen=_MOST_COMPARED)
     for each in sorted(spans, key=lambda x: (x.low, -x.high, not x.array.flags.forc)):
+        peers = of_objects if each.array.dtype.hasobject else others
         if each.high <= end:
-            found |= {id(each.value): (host, each.value, None)} if each.is_copied else {}
+            if each.is_copied and is_host_copied and not _is_bare(each.value):
+                peers.append(each)
+            elif each.is_copied:
+                found[id(each.value)] = host, each.value
             continue
         if each.is_copied and (outer := next((x for x in with_gaps if _has(x, each)), None)):
-            found[id(each.value)] = outer.value, each.value, None
+            found[id(each.value)] = outer.value, each.value
             continue
         if each.array.flags.forc:
-            host, end = each.value, each.high
-        if each.array.dtype.hasobject:
+            host, end, is_host_copied = each.value, each.high, each.is_copied
+        elif each.array.dtype.hasobject:
             continue
         if each.is_copied:
-            others.append(each)
+            peers.append(each)
         elif not each.array.flags.forc:
             with_gaps.append(each)
-    for group in filter(_share_elements, _overlapping(others)):
-        host, memory = _spanning(group)
-        found |= {id(each.value): (host, each.value, memory) for each in group}
+    for group in filter(_share_elements, (*_overlapping(others), *_overlapping(of_objects))):
+        host = _spanning(group)
+        found |= {id(each.value): (host, each.value) for each in group}
     return found
+
+
+def _around(copied: list[tuple[Any, Any]], firsts: Iterable[Any]) -> Iterator[Any]:
+    """Those in whose memory a copied array begins. Reading all the others would take long."""
+    starts = sorted(array.ctypes.data for _, array in copied)
+    all_own = all(is_a(value, np.ndarray) and value.flags.owndata for value, _ in copied)
+    for each in firsts:
+        low = high = 0
+        if not is_a(each, np.ndarray):
+            with suppress(RuntimeError):  # It has no plain memory.
+                storage = each.untyped_storage()
+                low, high = storage.data_ptr(), storage.data_ptr() + storage.nbytes()
+        elif not all_own:
+            low, high = byte_bounds(np.ndarray.view(each, np.ndarray))
+        if bisect_left(starts, low) < bisect_left(starts, high):
+            yield each
+
+
+def _is_bare(value: Any) -> bool:
+    """Whether it is nothing but numbers."""
+    if is_a(value, np.ndarray):
+        return not value.dtype.hasobject
+    is_trained = value.is_leaf and value.requires_grad
+    return type(value) is imported_torch().Tensor and not (is_trained or attributes_of(value))
 
 
 def _has(outer: _Span, inner: _Span) -> bool:
@@ -108,13 +151,7 @@ def _share_elements(group: list[_Span]) -> bool:
     )
 
 
-def _spanning(group: list[_Span]) -> tuple[Any, Any]:
-    """The host, and the memory that it stands for. Ranks may differ in gaps, so those are zero."""
+def _spanning(group: list[_Span]) -> Memory:
     first = group[0]
-    host = memory = memory_at(first.low, max(each.high for each in group) - first.low, first.array)
-    if not (on_device(memory) or all(each.array.flags.forc for each in group)):
-        host = np.zeros(memory.size, np.uint8)
-        for array in (each.array for each in group):
-            offset = array.ctypes.data - first.low
-            np.ndarray(array.shape, array.dtype, host, offset, array.strides)[...] = array
-    return tensor_on_storage(host) if any(is_tensor(x.value) for x in group) else host, memory
+    low = first.low - (skew_of(first.array) or first.low % _ALIGNMENT)
+    return Memory(low, max(each.high for each in group) - low)
