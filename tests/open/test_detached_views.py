@@ -1,5 +1,7 @@
 """Carried values that share memory or items, and that a restore still takes apart."""
 
+import pytest
+
 from tests.open.expected import expect, open_bug
 from tests.state.test_restored_data import program
 
@@ -23,3 +25,13 @@ def test_a_new_rank_gets_a_common_list_of_which_each_rank_holds_another_item(pro
     ranks = [program.run(rank=rank, size=2) for rank in (0, 1)]
     new = program.run(ranks[0], 3, saved=[each.data[3] for each in ranks], rank=2, size=3)
     expect(new.carried.lost or new.seen[8] == ranks[1].seen[8])
+
+
+@open_bug("view-in-own-attribute-refused")
+def test_a_tensor_may_keep_a_view_of_itself(program):
+    pytest.importorskip("torch")
+    inside = "if n == 0: x = torch.ones(4); x.head = x[:2]\nx.head += 1; see(x.tolist())"
+    program.write("import torch; x = None", inside)
+    whole = program.run()
+    expect(not whole.carried.unsaved)
+    assert program.run(whole, 3).seen[8] == whole.seen[8]
