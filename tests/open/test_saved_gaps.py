@@ -73,3 +73,17 @@ def test_so_has_one_whose_update_looked_at_a_file_that_is_gone(shell):
     (shell.folder / "boost").unlink()
     shell.run("fork", "run", "--at", 10, "--dir", "fork")
     expect(samestep.load_state(shell.folder / "fork", 10)["w"][0] == 11)
+
+
+@open_bug("fork-with-the-old-script-fails-after-a-fix-rest")
+def test_the_script_that_crashed_forks_a_job_whose_fix_crashed_too(shell):
+    large = 'state["large"] = np.zeros(3 << 20)'
+    for crash in 10, 14:
+        write(shell, before=large, loop=f"assert n < {crash}", steps=20)
+        run(shell, workers=1, code=1)
+    write(shell, before=large, loop="assert n < 10", steps=20)
+    fork = shell.start("fork", "run", "--at", 9, "--dir", "fork", "--", "train.py")
+    code = fork.process.wait()
+    assert code == 0 or (code == 2 and "no state of step 9" in fork.err), fork.err
+    expect(code == 0)
+    assert samestep.load_state(shell.folder / "fork", 9)["w"][0] == 9

@@ -147,6 +147,14 @@ def test_a_fork_up_to_an_edit_has_the_state_that_the_job_went_on_from(shell, at,
     assert average(shell, "fork", at) == value
 
 
+@pytest.mark.parametrize(("decay", "code"), [(0.9, 0), ("(0.9 if n < 7 else 0.5)", 4)])
+def test_the_script_that_crashed_rebuilds_a_state_that_its_fix_agrees_with(shell, decay, code):
+    edit_after_a_crash(shell, decay)
+    program(shell, steps=20, more="assert n < 10")
+    shell.run("fork", "run", "--at", 9, "--dir", "fork", "--", "train.py", code=code)
+    assert code or average(shell, "fork", 9) == true_average(9)
+
+
 def test_a_state_after_an_edit_checks_a_fork_before_it(shell):
     edit_after_a_crash(shell, decay="(0.9 - (n > 6) * os.path.exists('other'))")
     (shell.folder / "other").touch()

@@ -105,7 +105,8 @@ def create_fork(
                 at, files, ledger, script, workers, trust=trust, as_resumed=True, refusal=refusal
             ) as rebuilt:
                 if not rebuilt.same_program and at and ledger.state(at) is None:
-                    own = rebuilt.checked and own_state(at, files, ledger, workers, trust=trust)
+                    may_match = rebuilt.checked or rebuilt.is_former
+                    own = may_match and own_state(at, files, ledger, workers, trust=trust)
                     _require_state(ledger, at, rebuilt, own or None)
                 source = rebuilt.files
                 checkpoint = _copy_checkpoint(source, source.history(), at, folder, job)

@@ -107,6 +107,7 @@ class Rerun(NamedTuple):
     files: RunFiles  # A job with the checkpoint that was asked for.
     checked: bool  # Whether it came to a state that the ledger has.
     same_program: bool
+    is_former: bool  # Whether it is the one that committed the step, which an edit then replayed.
     start: Start  # That of the job's program for which it stands.
 
     def state(self, step: int) -> int | None:
@@ -178,23 +179,25 @@ def own_state(
 def _checked_rerun(
     run: Callable[[Path, _Course], RunResult], ledger: LedgerReader, course: _Course, refusal: str
 ) -> Iterator[Rerun]:
-    stop, was = course.stop, ledger.in_force(Start, course.by)
+    stop, was, written = course.stop, ledger.in_force(Start, course.by), ledger.history.written
     for end in course.end, stop:
         with TemporaryDirectory(prefix="samestep-") as name:
             result = run(Path(name), course._replace(end=end))
             done = RunFiles(Path(name))
             now = done.history().last_recorded
-            same = now is not None and _is_same_program(was, now, ledger.history.written)
+            same = now is not None and _is_same_program(was, now, written)
+            first = ledger.in_force(Start, max(stop - 1, 0))
+            former = not same and now is not None and _is_same_program(first, now, written)
             saved = any(at == stop for at, _ in done.checkpoints().paths())
             if result.code is Exit.STOPPED and saved:
-                yield Rerun(done, not stop or ledger.state(end) is not None, same, was)
+                yield Rerun(done, not stop or ledger.state(end) is not None, same, former, was)
                 return
         # The file is written once the steps before it have matched. If the later ones match too,
         # and the state after them does not, that speaks against it.
         is_later = saved and end > stop and not re.match(r"step \d+: the state", result.reason)
-        if not (same and is_later):
+        if not ((same or former) and is_later):
             break
-        if refusal and result.code is Exit.NOT_REPRODUCIBLE:
+        if refusal and same and result.code is Exit.NOT_REPRODUCIBLE:
             mismatch = result.reason.partition(" Likely cause:")[0]
             RunResult(result.code, f"{mismatch} {refusal}").exit()
         print(
