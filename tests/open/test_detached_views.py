@@ -30,8 +30,9 @@ def test_a_new_rank_gets_a_common_list_of_which_each_rank_holds_another_item(pro
 @open_bug("view-in-own-attribute-refused")
 def test_a_tensor_may_keep_a_view_of_itself(program):
     pytest.importorskip("torch")
-    inside = "if n == 0: x = torch.ones(4); x.head = x[:2]\nx.head += 1; see(x.tolist())"
+    inside = "if x is None: x = torch.ones(4); x.head = x[:2]\nx.head += 1; see(x.tolist())"
     program.write("import torch; x = None", inside)
     whole = program.run()
-    expect(not whole.carried.unsaved)
-    assert program.run(whole, 3).seen[8] == whole.seen[8]
+    resumed = program.run(whole, 3)
+    expect(not resumed.carried.lost)
+    assert resumed.seen[8] == whole.seen[8]
