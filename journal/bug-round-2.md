@@ -8,7 +8,7 @@ Each named one has an expected failure, and its file says whether a fix was trie
 | Cases | Code | Held | The rest |
 | --- | --- | --- | --- |
 | This round's 178 | 6f49ccf2 | 174 | [lost-pass-counts-as-replayed-rest](bugs/lost-pass-counts-as-replayed-rest.md) is given up. Two were skipped for want of their Python or release. `python-3.14-refuses-enumerate` is mended, but its check takes the brackets around the weights for a pattern |
-| The earlier rounds' 327 | MENDED |
+| The earlier rounds' 327 | 164f008c | 318 | Six were skipped, two could not be set up, and one is [mended](bugs/restart-hangs-on-shared-disk.md) |
 
 Some cases hold by a named refusal, as their files say. Two of the tools' are mended in the manual alone.
 
@@ -70,9 +70,10 @@ The first came with a file that was added after the last whole run had begun. Th
 | Shared history, drains and loggers | 6f49ccf2 | 4 | Findings and ties in a first step, and moves between pools, hosts and folders |
 | Views, suspects and the secret's proof | 2b09a216 | 3 | 44 of 47 programs with views. The other three were refused before too |
 | Forks, growth and the guard | 543a90c3 | 7 | A fork's metrics |
-T14ROW
+| The leader's last fixes, with the checker | e877b057 | 3 | 18 of 20 clusters. One failure is a find, and the other an untraced stall. No wrong bit |
+| Views, handlers and loggers | 1aa33f28 | 1 | About 45 runs with views, and seven with loggers |
 
-Of the 19 finds in the rows from 17142a25 to 543a90c3, 15 were regressions, and two fixes were taken back for them. In the third set of fixes, about 19 of 23 were. Before it, about forty of the finds were caused by the round's own fixes. The commonest cause was a fix that guessed from the source which data to leave out or to put back.
+Of the 23 finds in the last six rows, 18 were regressions, and three fixes were taken back for them. No independent test has tried the last three repairs: of the cover's tries, of the lead's turn, and of a fork with an old script. In the third set of fixes, about 19 of 23 were. Before it, about forty of the finds were caused by the round's own fixes. The commonest cause was a fix that guessed from the source which data to leave out or to put back.
 Five of the second fixes were taken back: a pool's rebuild, the audit of a replayed step, a late host's exit, the rule for refilled copies, and a bar's count beside `job.first_step`.
 
 **Changed tests.** Independent readers found these less strict than before:

@@ -22,3 +22,18 @@ def test_the_lead_comes_to_rest_and_the_job_goes_on(coordinators, deaf):
         world.cuts.update((x, machine.address) for x in (*job.homes, *job.ledger.addresses))
     assert world.run(100, lambda: history.cursor >= 12), job.stuck()
     assert world.events["takeover"] and len(history.view.machines) == 4 - deaf
+
+
+@pytest.mark.parametrize("follower", range(2))
+@pytest.mark.parametrize("heals_after_s", [7, 10, 12, 15])
+def test_the_lead_still_moves_to_the_one_that_reaches_a_needed_machine(follower, heals_after_s):
+    policy = Policy(3, deadline_s=3.0, machine_timeout_s=1.0, self_test=False)
+    world = World(0)
+    job = LinkedJob(world, coordinators=3, workers=[1] * 3, policy=policy, steps=15, slots=3)
+    history = job.referee.history
+    assert world.run(60, lambda: history.cursor >= 3)
+    deaf = history.view.machines[-1].address
+    world.cuts.update((x, deaf) for x in job.ledger.addresses)
+    world.run(heals_after_s, lambda: False)
+    del world.cuts[job.ledger.addresses[follower], deaf]
+    assert world.run(60, lambda: history.cursor >= 12), job.stuck()

@@ -47,3 +47,23 @@ def test_the_deadline_of_a_hung_keeper_runs_out_with_balance(seed):
     assert job.world.run(300, lambda: history.cursor == 10)
     job.world.processes[history.view.machines[0].address].local_workers[0].pause(10**6)
     assert job.world.run(100, job.ended) and job.referee.ending.code is Exit.FINISHED
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_keeper_that_is_late_for_a_while_does_not_end_the_cover_for_a_hung_rank(seed):
+    policy = Policy(4, deadline_s=90.0, self_test=False)
+    job = CollectingJob(
+        World(seed),
+        coordinators=1,
+        workers=[1] * 4,
+        policy=policy,
+        steps=40,
+        slots=8,
+        compute_s=0.1,
+    )
+    job.start = replace(job.start, balance=True)
+    job.first_row, history = 0, job.referee.history
+    assert job.world.run(300, lambda: history.cursor == 10)
+    for rank, seconds in (0, 4), (2, 10**6):
+        job.world.processes[history.view.machines[rank].address].local_workers[0].pause(seconds)
+    assert job.world.run(30, lambda: history.cursor >= 13)

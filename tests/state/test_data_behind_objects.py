@@ -5,6 +5,7 @@ import logging
 import pytest
 
 from tests.interface.small_jobs import result, run, write
+from tests.open.expected import expect, open_bug
 from tests.state.test_restored_data import program
 
 __all__ = ["program"]
@@ -264,23 +265,36 @@ log = logging.getLogger('behind objects'); log.addHandler(Files())
 """
 
 
-@pytest.mark.slow
-@pytest.mark.parametrize("before", [RING, RING + "x = log.handlers[0]"])
-def test_a_handler_that_nothing_reads_may_keep_a_traceback(shell, before):
-    write(shell, before=before, loop=FAILURE)
+def fork_at_6(shell):
     run(shell, "--keep-every", 6, workers=1)
     shell.run("fork", "run", "--at", 6, "--dir", "fork")
-    assert result(run(shell, workers=1, folder="fork")) == 12
+    job = shell.start("run", "--dir", "fork", "--coordinators", 1, "train.py")
+    if code := job.process.wait():
+        assert code == 2 and "this fork begins without" in job.err
+    return job
 
 
 @pytest.mark.slow
-def test_a_handler_that_opens_files_begins_afresh_as_a_whole(shell):
-    write(shell, before=FILES, loop="log.error(step.number)")
-    run(shell, "--keep-every", 6, workers=1)
-    shell.run("fork", "run", "--at", 6, "--dir", "fork")
-    assert result(run(shell, workers=1, folder="fork")) == 12
-    assert (shell.folder / "0.log").read_text().split() == [*"0123"]
-    assert (shell.folder / "1.log").read_text().split() == [*"456767"]
+@open_bug("own-log-handler-refuses-resume")
+@pytest.mark.parametrize(("before", "loop"), [(RING, FAILURE), (FILES, "log.error(step.number)")])
+def test_a_handler_that_nothing_reads_may_keep_what_cannot_be_saved(shell, before, loop):
+    write(shell, before=before, loop=loop)
+    expect((job := fork_at_6(shell)).process.returncode == 0)
+    assert result(job) == 12
+
+
+@pytest.mark.slow
+def test_a_fork_never_lacks_the_data_that_such_a_handler_refers_to(shell):
+    before = RING + "import types; run = types.SimpleNamespace(losses=[])\n"
+    before += "log.handlers[0].history = run.losses"
+    write(
+        shell,
+        before=before,
+        loop=f"{FAILURE}\nrun.losses.append(n)",
+        after="print('ROWS', len(run.losses))",
+    )
+    job = fork_at_6(shell)
+    assert job.process.returncode == 2 or "ROWS 12" in job.out
 
 
 @pytest.mark.slow

@@ -39,7 +39,9 @@ KEPT_BYTES, LEAST_KEPT_STEPS, MOST_KEPT_STEPS = 1 << 30, 4, 10_000
 _CATCH_UP_S = 0.05  # A follower that is no further behind, or by one step, has caught up.
 _SOON_STEPS = 2  # A late machine that goes on within this many steps was hardly worth covering.
 _SILENT_HEARTBEATS = 3
-_TRIES = 2  # To cover one machine at one step. Each try is a view, which begins the deadline anew.
+_TRIES = (
+    2  # To cover the same machines at one step. Each try is a view, which begins the deadline anew.
+)
 _LINGER_S = 0.02  # A shorter step costs little to compute again, and would feel the extra message.
 
 
@@ -66,8 +68,8 @@ class Cover:
         self._stateless: set[int] = set()  # Those held back that are known to have no state.
         self._laggards = Laggards()
         self._late_at: dict[int, int] = {}  # The step at which each was lately found late.
-        # A step, and how often each was late there.
-        self._tried_at, self._tries = -1, Counter[int]()
+        # A step, and how often each set of machines was late there.
+        self._tried_at, self._tries = -1, Counter[frozenset[int]]()
         self._check_until = -1
         self._put_off_at: float | None = None  # See `has_held_up`.
         self._lingers_from, self._rest_steps = 0, 100
@@ -155,7 +157,7 @@ class Cover:
         self._late_at |= dict.fromkeys(agents, step)
         if self._tried_at != step:
             self._tried_at, self._tries = step, Counter()
-        self._tries.update(agents)
+        self._tries[frozenset(agents)] += 1
 
     def next_step(
         self, step: int, result_bytes: int, *, needs_all: bool, recall: bool = False
@@ -238,13 +240,15 @@ class Cover:
         steps = {x.machine.id: x.step for x in heard if x and any(x.trust)}
         self._laggards.review(steps, step, now, self._roster.policy.machine_timeout_s)
 
-    def is_awaited(self, agent: int) -> bool:
-        """Whether covering this machine for being late is known to be of no use.
+    def has_tried(self, agents: Collection[int]) -> bool:
+        """Whether covering just these machines has failed too often at this step.
 
-        A roll call may find no plan that leaves it behind, as when its rank is a keeper.
+        A roll call may find no plan that leaves them behind, as when one is a keeper.
         """
-        if self._tried_at == self._history.cursor and self._tries[agent] >= _TRIES:
-            return True
+        return self._tried_at == self._history.cursor and self._tries[frozenset(agents)] >= _TRIES
+
+    def is_awaited(self, agent: int) -> bool:
+        """Whether covering this machine for being late is known to be of no use."""
         return agent in self._laggards.awaited and self._fresh(agent) is not None
 
     def _keep_results(self, step: int, result_bytes: int) -> bool:

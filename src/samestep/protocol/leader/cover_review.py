@@ -58,7 +58,8 @@ class CoverReview:
             if len(answers) < len(agents) and asked_s < lateness.answer_s:
                 return None
             late = lateness.late(agents, answers, step, overdue_s)
-            if late and cover.may_lose(late) and not any(map(cover.is_awaited, late)):
+            is_vain = cover.has_tried(late) or any(map(cover.is_awaited, late))
+            if late and cover.may_lose(late) and not is_vain:
                 cover.found_late(late, step)
                 addresses = ", ".join(term.members[agent].address for agent in late[:3])
                 return EndOfView(f"the others cover for {addresses}", planned=True, late=(*late,))

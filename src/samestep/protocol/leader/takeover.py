@@ -29,6 +29,7 @@ class Takeover:
         self._history, self._me, self._ring = history, me, sorted(coordinators)
         # For each agent, who led when its latest heartbeat came, and when its first and latest did.
         self._calls: dict[int, tuple[str, float, float]] = {}
+        self._rested_at: dict[int, float] = {}  # When it last held back a second try for each.
         self._tried_at, self._tried = -1, set[int]()  # A step, and for whom it challenged there.
 
     def hear(self, heartbeat: Heartbeat, lead: Lead | None, now: float) -> bool:
@@ -56,6 +57,12 @@ class Takeover:
         if self._tried_at != self._history.cursor:
             self._tried_at, self._tried = self._history.cursor, set()
         is_again = call.caller in self._tried and not lead.lacks_machines
+        if is_again:
+            self._rested_at[call.caller] = now
+        elif call.caller in self._rested_at:  # It still waits for its turn.
+            first = max(
+                first, self._rested_at.pop(call.caller) - _TIMEOUTS * call.machine_timeout_s
+            )
         timeouts = _AGAIN_TIMEOUTS if is_again else _TIMEOUTS
         if due := is_needed and now - first > (timeouts + turn / 2) * call.machine_timeout_s:
             self._tried.add(call.caller)
@@ -67,3 +74,4 @@ class Takeover:
 
     def forget(self, agent: int) -> None:
         self._calls.pop(agent, None)
+        self._rested_at.pop(agent, None)

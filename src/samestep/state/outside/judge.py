@@ -13,7 +13,7 @@ from typing import Any
 
 from samestep.core.carried import BESIDE_FIRST, GATHERED, UNKNOWN_PYTHON, WAIT
 from samestep.state.outside import clocks, waits
-from samestep.state.outside.census import Census, Known, Path
+from samestep.state.outside.census import Census
 from samestep.state.outside.changes import Change, Search
 from samestep.state.outside.effects.lost import LostEffects
 from samestep.state.outside.flags import Flags
@@ -21,7 +21,6 @@ from samestep.state.outside.frames import names_read, open_loops, running_frames
 from samestep.state.outside.interpreter import IS_KNOWN
 from samestep.state.outside.kinds import is_own_code
 from samestep.state.outside.parts.base import CANNOT_BE_SET
-from samestep.state.outside.parts.handlers import Handler, OfLoggers
 from samestep.state.outside.parts.held import Bar, is_held
 from samestep.state.outside.parts.iterators import TAKEN
 from samestep.state.outside.parts.process import codes_in
@@ -30,8 +29,6 @@ from samestep.state.outside.relative import FirstStep, Term, own_sources, uses_r
 from samestep.state.outside.resolving import values_of
 from samestep.state.outside.roots import Root, stack_of, waiting_frames
 from samestep.system.own_code import is_own
-
-_TO_HANDLERS = {"handlers", "getHandlerByName"}
 
 
 class Judge:
@@ -76,7 +73,6 @@ class Judge:
 
     def settle(self, search: Search, roots: dict[str, Root]) -> None:
         """Fills `unsaved`. Call it once the changes of the step function are marked."""
-        self._leave_handlers(search)
         dropped = {each.label for each in self.caches_with(search.refused, search.changes)}
         search.changes = [each for each in search.changes if each.label not in dropped]
         search.unsaved |= {each.name for each in search.refused if each.label not in dropped}
@@ -91,33 +87,6 @@ class Judge:
         if not self._effects.has_left:
             self._of_frames = self._judge_frames(search, roots) if IS_KNOWN else {UNKNOWN_PYTHON}
         search.unsaved |= self._effects.names | self._of_frames
-
-    def _leave_handlers(self, search: Search) -> None:
-        """A log handler that cannot be saved whole begins afresh, unless the program reads it."""
-        for path in self._log_handlers:
-            lacking = [x for x in (*search.refused, *search.sinks) if _is_under(x.path, path)]
-            own = lacking + [x for x in search.changes if _is_under(x.path, path)]
-            is_reached = self._log_handlers[path] or self._wanted & _TO_HANDLERS
-            words = {word for x in own for word in re.findall(r"\w+", x.name)[1:]}
-            if lacking and not (is_reached and words & self._wanted):
-                for changes in search.changes, search.refused, search.sinks:
-                    changes[:] = [x for x in changes if not _is_under(x.path, path)]
-
-    @cached_property
-    def _log_handlers(self) -> dict[Path, bool]:
-        """For each, whether more than a logger leads to it or to a part of it."""
-        known = list(self._census.all())
-        return {
-            path: type(self._census.roots[str(path[0])].kind) is not OfLoggers
-            or any(
-                type(each) is Known and _is_under(each.path, path)
-                for owner in known
-                if not _is_under(owner.path, path)
-                for mark in owner.marks.values()
-                for each in (mark if type(mark) is list else ())
-            )
-            for path in (x.path for x in known if type(x.kind) is Handler)
-        }
 
     def is_cache(self, change: Change) -> bool:
         """Whether only the step function changes it, no other code names it, and it is no tally."""
@@ -214,10 +183,6 @@ class Judge:
                 for code in codes_in(value.__code__):
                     found[value.__name__].update(code.co_names, code.co_freevars)
         return found
-
-
-def _is_under(path: Path, top: Path) -> bool:
-    return path[: len(top)] == top
 
 
 def _are_of(terms: Iterable[Term], owner: Any) -> bool | None:
