@@ -3,16 +3,16 @@
 ## Where it stands
 
 [The README](../README.md#known-issues) names what can still lose data or give a wrong result, and [the rarer issues](../docs/known-issues.md) the rest.
-Each named one has an expected failure, and its file says whether a fix was tried. Many were not. Every set of independent tests, the last too, found new bugs.
+Each has an expected failure unless it says otherwise, and its file says whether a fix was tried. Many were not. Every set of independent tests, the last too, found new bugs.
 
 | Cases | Code | Held | The rest |
 | --- | --- | --- | --- |
-| This round's 178 | 6f49ccf2 | 174 | [lost-pass-counts-as-replayed-rest](bugs/lost-pass-counts-as-replayed-rest.md) is given up. Two were skipped for want of their Python or release. `python-3.14-refuses-enumerate` is mended, but its check takes the brackets around the weights for a pattern |
-| The earlier rounds' 327 | 164f008c | 318 | Six were skipped, two could not be set up, and one is [mended](bugs/restart-hangs-on-shared-disk.md) |
+| This round's 178 | 6f49ccf2 | 176 | [lost-pass-counts-as-replayed-rest](bugs/lost-pass-counts-as-replayed-rest.md) is given up. Two of the 176 ran apart, at 0d07faf7. `python-3.14-refuses-enumerate` is mended, but its check takes the brackets around the weights for a pattern |
+| The earlier rounds' 327 | 0d07faf7 | 321 | Four were skipped for want of Slurm, torch 2.4 or deltalake. Two could not be set up |
 
 Some cases hold by a named refusal, as their files say. Two of the tools' are mended in the manual alone.
 
-- **Upgrades.** Runs of the five releases resumed to their digests at ae843198, also with kills. `diff` refuses two sharded ones, as the changelog says. The README's example and the tutorial ran from a wheel there, and from a git URL at 2c3242b8.
+- **Upgrades.** Runs of the five releases resumed to their digests at 0d07faf7, also with kills. `diff` refuses two sharded ones, as the changelog says. The README's example and the tutorial ran from a wheel at ae843198, and from a git URL at 2c3242b8.
 - **The newest libraries** that the Makefile allows had one whole CI, at 12f045dc. Its one failure was [no library's](bugs/upgrade-refused-for-a-namesake-table.md).
 - **Not done:** the cause of the slow copy's failure, two seeds of E7, the [six waits](waits.md), and a run of the later fixes on a GPU.
 - **An unsteady test.** At a load of 84 on 32 cores, the storms with kills of `test_follower_storm.py` once ended with the right bits, but with no machine covered, which the test demands. It is unchanged.
@@ -33,6 +33,13 @@ The first two sets of fixes landed together at f6679510, which passed CI. A whol
 
 The fourth set was refused at d99829cf, for two failures. Two test files had one name, and [a guess about tables](bugs/upgrade-refused-for-a-namesake-table.md) read other tests' source.
 The first came with a file that was added after the last whole run had begun. The second showed in two whole runs, and was put down to newer libraries without being traced.
+
+A whole CI of the fifth set passed midway. The next, at 0d07faf7 and beside other work, had two failures in 10,419, both of the tests:
+
+| Failure | Cause | Change |
+| --- | --- | --- |
+| A pool on a store could not listen | The test reserved one port, and a pool also takes the next ones | It has its own address |
+| Damaged data was reported as a reset | By the log, the sender saw the receiver hang up, and reported first. The job ended with the right bits | The test also drops that hang-up. Its assertion is the same |
 
 ## Independent tests
 
@@ -72,8 +79,9 @@ The first came with a file that was added after the last whole run had begun. Th
 | Forks, growth and the guard | 543a90c3 | 7 | A fork's metrics |
 | The leader's last fixes, with the checker | e877b057 | 3 | 18 of 20 clusters. One failure is a find, and the other an untraced stall. No wrong bit |
 | Views, handlers and loggers | 1aa33f28 | 1 | About 45 runs with views, and seven with loggers |
+| The final source, with a checker of every promise | 0d07faf7 | 3 | 28 of 32 clusters with 370 faults, and no lost commit or wrong bit. Two failures are finds, one is known and one the checker's. 15 promises held, 52 in part, 4 were broken, and the record does not bear on 58 |
 
-Of the 23 finds in the last six rows, 18 were regressions, and three fixes were taken back for them. No independent test has tried the last three repairs: of the cover's tries, of the lead's turn, and of a fork with an old script. In the third set of fixes, about 19 of 23 were. Before it, about forty of the finds were caused by the round's own fixes. The commonest cause was a fix that guessed from the source which data to leave out or to put back.
+Of the 23 finds in the six rows before the last, 18 were regressions, and three fixes were taken back for them. The last test found none. In the third set of fixes, about 19 of 23 were. Before it, about forty of the finds were caused by the round's own fixes. The commonest cause was a fix that guessed from the source which data to leave out or to put back.
 Five of the second fixes were taken back: a pool's rebuild, the audit of a replayed step, a late host's exit, the rule for refilled copies, and a bar's count beside `job.first_step`.
 
 **Changed tests.** Independent readers found these less strict than before:
@@ -119,4 +127,4 @@ Not measured: a sharded job's weights are now held once for each worker, and eve
 
 With an H200, torch 2.11.0 and Python 3.12, `pytest -m '' tests/device -n 12` passed all 96 tests at afc8fa51, in 240 s.
 It needed wheels of backports.zstd, msgspec, pynacl, cffi, pycparser and setuptools, and `--no-build-isolation`.
-The machine started in one of seventeen tries. Later fixes have not run on it.
+The machine started in one of eighteen tries. Later fixes have not run on it.

@@ -11,3 +11,5 @@
 **Why it is open.** The ledger is the same with and without the variable, so nothing can refute the rebuilt state. Two other fixes have not been built. To refuse every such fork would end the usual way past a crash. To record the state while a crash is retried would change the protocol, and would not help after a kill.
 
 **Tests.** Two expected failures in `tests/open/test_saved_gaps.py`.
+
+**A wider form.** The last independent test forked at a step whose pass sets a value from a changed variable, which the next pass overwrites. The later state matches, and the fork exits 0 with a state that the job never had. That form has no test of its own.

@@ -6,7 +6,7 @@
 
 **Cause.** Both tries to cover failed for the keeper, and counted against both machines.
 
-**Fix.** Tries count for each set of late machines. The finder proposed that, and nobody else has tested it.
+**Fix.** Tries count for each set of late machines. The finder proposed that, and another independent test found no regression.
 
 **Cost.** A few more views at such a step.
 

@@ -61,6 +61,8 @@ def test_a_spare_replaces_a_machine_whose_data_arrives_damaged(make, fault_free)
     ends = [job.address_of(name) for name in ranks]
     others = {*job.agents} - {ranks[1]}
     job.cut(others, ranks[1:], one_way=True, over=4000, verdict="@th,1600,32 set 0x5a5a5a5a")
+    # The receiver hangs up on such data. If the sender saw that, either could report first.
+    job.cut(ranks[1:], ranks[:1], one_way=True, verdict="tcp flags & (rst | fin) != 0 drop")
     reasons = ends_well(job, trap, fault_free)
     assert any(f"damaged on its way from {ends[0]} to {ends[1]}" in each for each in reasons)
 

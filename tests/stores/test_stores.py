@@ -12,6 +12,7 @@ import pytest
 
 import samestep
 from tests.interface.small_jobs import result, run, write
+from tests.launcher.hosts import network_of_this_process
 from tests.stores.server import s3_server
 
 pytestmark = [
@@ -238,7 +239,7 @@ def test_a_job_moves_off_the_store_with_its_checkpoints(shell, store):
 
 def test_a_pool_on_the_store_restarts_on_its_own_disk(shell, store):
     write(shell, loop="if n == 5 and once('held'): time.sleep(1000)")
-    host, port = shell.address().split(":")
+    host, port = f"{network_of_this_process()}.1", 29610  # A pool also takes the next ports.
     where = "--dir", "run", "--checkpoint-dir", store.url, "--host", host, "--port", port
     line = "launch", "--pool", "1-2", *where, "train.py"
     shell.environment["SAMESTEP_SECRET"] = shell.secret
