@@ -25,6 +25,7 @@ from churn_schedule import AWAY_S, Schedule, add_options, generate
 from options import parser
 
 from samestep.agent.drain import drain as drain_folder
+from samestep.client import TIMEOUT_S
 
 POLL_S = 0.05
 
@@ -46,7 +47,7 @@ class Hour:
 
 def drain(process: psutil.Popen, folder: Path, within_s: float) -> None:
     """In this process, since a command's start would take much of a notice on a faster clock."""
-    Thread(target=drain_folder, args=(folder, within_s), daemon=True).start()
+    Thread(target=drain_folder, args=(folder, within_s, TIMEOUT_S), daemon=True).start()
 
 
 def freeze(root: psutil.Popen) -> list[psutil.Process]:

@@ -41,6 +41,9 @@ A whole CI of the fifth set passed midway. The next, at 0d07faf7 and beside othe
 | A pool on a store could not listen | The test reserved one port, and a pool also takes the next ones | It has its own address |
 | Damaged data was reported as a reset | By the log, the sender saw the receiver hang up, and reported first. The job ended with the right bits | The test also drops that hang-up. Its assertion is the same |
 
+An independent reader agreed that both tests were wrong. The second no longer meets that race, in which users may be told "cannot reach" of damaged data.
+That reader also saw in CI's warnings that the drain's fix had broken the notices of `benchmarks/churn_machine.py`, whose test passed without them. That call is mended.
+
 ## Independent tests
 
 | Part | Code | Finds | What held |
