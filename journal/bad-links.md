@@ -8,7 +8,7 @@ donors. Any second bad link could make it propose the same view for ever.
 
 ## Choice
 
-`protocol/leader/bad_links.py` keeps the graph of links that have failed, and everything else asks it.
+`protocol/leader/membership/bad_links.py` keeps the graph of links that have failed, and everything else asks it.
 
 - A view is the largest set of machines with no such link. The search keeps first the members that
   have no bad link to another member, then the machine with the fewest, and goes back on its choices

@@ -19,7 +19,7 @@ Only the last was built.
 
 ## The design
 
-`protocol/leader/copies.py` counts, from the heartbeats, the disks that hold each kept step and those that will stay. One list of shortages decides
+`protocol/leader/checkpoints/copies.py` counts, from the heartbeats, the disks that hold each kept step and those that will stay. One list of shortages decides
 what is copied, whether a machine with notice may go, and whether a shrink may begin. The ledger has nothing of it, so a new leader just counts again.
 
 The source keeps no state: it answers each request for a file or a block. The taker checks each against its digest, and writes the checkpoint's own file last.

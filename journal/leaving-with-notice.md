@@ -7,7 +7,7 @@ at every preemption. The case `pool/preemption-notice-stops-job` showed it, and 
 
 ## The design
 
-An agent says in each heartbeat how long it has left, and `protocol/leader/departures.py` decides. The change of machines is the planned view
+An agent says in each heartbeat how long it has left, and `protocol/leader/membership/departures.py` decides. The change of machines is the planned view
 of a swap, with the same wait for the leavers' passes. To the ledger it is a view like any other, so no safety argument is new.
 
 | Question | Options | Choice |

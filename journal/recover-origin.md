@@ -28,7 +28,7 @@ two commits, so a test at the first new step would have found no live donor, and
 those two steps proved nothing about that worker: the ledger checks the replay whoever holds the state.
 Now all workers of a resume are trusted from the start, and the count of steps, the excuse for a
 checkpoint at the cursor and the case for a fork all went. What is left is the table in
-`protocol/leader/proofs.py`.
+`protocol/leader/integrity/proofs.py`.
 
 A failure in the loop's pass leads to a resume, and the restarted rank may be the one that fails. To keep
 that from repeating at every step, one set of agents is tested once.

@@ -6,7 +6,7 @@
 was slow to start. Once the pass had ended, nothing was committed for a deadline and 10 s more. Nothing was lost.
 
 **Cause.** A view that begins at the recalled step relieves only the machines that are known to have no state, and the one that
-this very view puts behind is not yet among them. The followers were not chosen again when it was (`protocol/leader/cover.py`).
+this very view puts behind is not yet among them. The followers were not chosen again when it was (`protocol/leader/membership/cover.py`).
 
 **Fix.** The leader ends the view when it learns that, if the others can take the machine's slots.
 

@@ -14,7 +14,7 @@ In the third, a stop and the loop's end waited for every rank, and the wedged on
 **Fix.** An agent replaces a worker that the kernel has listed as stopped for three deadlines, and a pass that this ends runs again.
 A debugger's stop has another letter in `/proc`, and is left alone. The agent's clock stands still while it is paused too, so suspending a whole job replaces nothing.
 
-The leader counts the deadlines that each machine misses before `join` (`protocol/leader/unstarted.py`). After one, a stop goes on without
+The leader counts the deadlines that each machine misses before `join` (`protocol/leader/membership/unstarted.py`). After one, a stop goes on without
 that machine, as it does without a silent one. After two, a job with `balance` gives its place to a spare or shrinks, until the next commit.
 
 **An option that lost.** Finishing with the rank still a follower would exit 0 though its code after the loop never ran, which for rank 0

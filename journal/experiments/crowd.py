@@ -31,7 +31,7 @@ from samestep.core.messages.agents import (
     HeartbeatReply,
     Process,
 )
-from samestep.protocol.leader import roll_call
+from samestep.protocol.leader.recovery import roll_call
 from samestep.transport.tcp import RedialingLink
 
 ADDRESSES = tuple(f"10.0.0.{n}:7000" for n in (1, 2, 3))

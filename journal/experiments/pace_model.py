@@ -6,7 +6,7 @@ The model is fitted to journal/real-step.md: machines differ by 15%, and steps b
 import numpy as np
 
 from samestep.core.entries import Machine, Pacing, StateSource, View
-from samestep.protocol.leader.pace import Pace
+from samestep.protocol.leader.steps.pace import Pace
 
 
 def mean_step_s(slowness, seed, *, balance, cores):

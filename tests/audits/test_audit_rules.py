@@ -20,7 +20,7 @@ from samestep.core.messages.audits import Audit
 from samestep.protocol.audit_plan import pairs
 from samestep.protocol.audit_record import AuditRecord
 from samestep.protocol.layout import MachineLayout
-from samestep.protocol.leader.verdicts import by_slot, has_passed, weigh
+from samestep.protocol.leader.integrity.verdicts import by_slot, has_passed, weigh
 from tests.open.expected import expect, open_bug
 
 

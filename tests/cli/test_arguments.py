@@ -6,8 +6,6 @@ import sys
 
 import pytest
 
-import samestep.cli.client
-import samestep.client
 from samestep.cli.main import main
 from samestep.core.errors import UsageError
 from samestep.launcher.hosts import expand, own_place
@@ -76,10 +74,6 @@ def test_refusal(line, cause, tmp_path, monkeypatch, capsys):
     assert ending.value.code == 2
     assert cause in capsys.readouterr().err
     assert not (tmp_path / "run").exists()
-
-
-def test_the_client_is_still_found_where_version_0_2_had_it():
-    assert samestep.cli.client.Target is samestep.client.Target
 
 
 def test_a_role_starts_without_the_other_commands():

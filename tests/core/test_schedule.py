@@ -11,7 +11,7 @@ from samestep.core.reduce.schedule import Router
 from samestep.core.reduce.spec import Spec
 from samestep.core.reduce.teams import Schedule, form
 from samestep.protocol.layout import MachineLayout
-from samestep.protocol.leader.routing import candidates
+from samestep.protocol.leader.steps.routing import candidates
 from samestep.protocol.member.plans import Plans
 
 MIB = 1 << 20

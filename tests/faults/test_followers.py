@@ -25,7 +25,7 @@ class EvenCounts(Cluster):
     hook = """
 import sys
 if "coordinator" in sys.argv:
-    from samestep.protocol.leader.pace import Pace
+    from samestep.protocol.leader.steps.pace import Pace
     Pace._rebalance = lambda *_: None
 """
 
@@ -37,7 +37,7 @@ class Starved(Cluster):
 import sys
 if "coordinator" in sys.argv:
     import numpy as np
-    from samestep.protocol.leader import pace
+    from samestep.protocol.leader.steps import pace
     pace.Forecast.best_counts = lambda _, slots: np.array([slots, 0])
     pace.Forecast.step_s = lambda _, counts: float(counts[-1])
     def learn(self, *_, **__):

@@ -19,7 +19,7 @@ if "agent" in sys.argv and any(each.endswith("agent-2") for each in sys.argv):
         return put(self, step, *rest, **options)
     Checkpoints.put = put
 if "coordinator" in sys.argv:  # As if the notice were too short for another step.
-    from samestep.protocol.leader import departures
+    from samestep.protocol.leader.membership import departures
     departures.can_wait = lambda *_: False
 """
 

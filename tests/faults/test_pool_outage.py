@@ -18,7 +18,8 @@ import errno, os, sys
 if {"coordinator", "launch", "agent"} & {*sys.orig_argv}:
     from samestep.coordinator import shared_history
     from samestep.protocol import unsaved
-    from samestep.protocol.leader import abdication, checkpoint_schedule
+    from samestep.protocol.leader.membership import abdication
+    from samestep.protocol.leader.checkpoints import checkpoint_schedule
     unsaved.UNSAVED_S = shared_history.PATIENCE_S = checkpoint_schedule._RETRY_S = 1.0
     shared_history._HALT_PATIENCE_S = shared_history._BRIEF_S = abdication._PATIENCE_S = 1.0
     folder = os.environ["FAULT_FOLDER"]

@@ -12,7 +12,7 @@ import random, sys
 
 if "coordinator" in sys.orig_argv:
     from samestep.core.reduce.teams import Schedule, Trial
-    from samestep.protocol.leader.routing.search import Search
+    from samestep.protocol.leader.steps.routing.search import Search
 
     draw = random.Random(0)
 

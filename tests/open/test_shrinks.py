@@ -33,7 +33,7 @@ def without_its_first_machine(shell, **options):
 # Any job then counts as too long to replay unasked. The roles are forked from this process.
 AS_IF_LONG = """
 import runpy
-from samestep.protocol.leader import carried
+from samestep.protocol.leader.recovery import carried
 carried.REBUILD_S = 0
 runpy.run_module("samestep", run_name="__main__")
 """

@@ -1,6 +1,6 @@
 """A leader yields only while its history stands still, and ever more seldom."""
 
-from samestep.protocol.leader.abdication import Abdication
+from samestep.protocol.leader.membership.abdication import Abdication
 
 
 def yields(saved_at, *, is_behind=True):

@@ -7,7 +7,7 @@ import pytest
 
 from samestep.core.entries import Machine, Policy
 from samestep.core.messages.agents import Heartbeat
-from samestep.protocol.leader.roster import Roster
+from samestep.protocol.leader.membership.roster import Roster
 
 TIMEOUT_S = 10
 

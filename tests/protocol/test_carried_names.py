@@ -7,7 +7,7 @@ from samestep.core.entries import Policy, Recover, Start, StateCheck
 from samestep.core.messages.agents import Findings
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History
-from samestep.protocol.leader import carried
+from samestep.protocol.leader.recovery import carried
 
 
 def blank(kind, **fields):

@@ -5,8 +5,8 @@ import pytest
 from samestep.core.entries import Machine, Policy, Settings, Start, StateSource, View
 from samestep.core.messages.agents import Activity, Heartbeat, Trust
 from samestep.protocol.history import History
-from samestep.protocol.leader.cover import Cover
-from samestep.protocol.leader.roster import Roster
+from samestep.protocol.leader.membership.cover import Cover
+from samestep.protocol.leader.membership.roster import Roster
 
 START = Start(Settings("corpus", 1, ((0, 8),), 4, 1, False), 9, "", (), "", {}, balance=True)
 OLD, NEW = Machine(1, "a:1", 1, "a"), Machine(2, "b:1", 1, "b")

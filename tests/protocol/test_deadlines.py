@@ -2,7 +2,7 @@
 
 from samestep.core.entries import Machine, Policy
 from samestep.core.messages.agents import Activity, Heartbeat, LoopProgress
-from samestep.protocol.leader.deadlines import Deadlines
+from samestep.protocol.leader.steps.deadlines import Deadlines
 
 POLICY = Policy(machines=2, deadline_s=60, machine_timeout_s=10)
 

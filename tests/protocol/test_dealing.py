@@ -9,7 +9,7 @@ import pytest
 from samestep.core.entries import Machine
 from samestep.core.reduce import tree
 from samestep.core.reduce.teams import FEW_HOPS
-from samestep.protocol.leader.pace.counts import Forecast
+from samestep.protocol.leader.steps.pace.counts import Forecast
 from samestep.protocol.member.dealer import Dealer
 from samestep.protocol.shared_slots import shared_slots
 

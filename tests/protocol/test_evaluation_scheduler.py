@@ -15,8 +15,8 @@ from samestep.core.entries import Commit, Evaluation, Fork, Machine, StateSource
 from samestep.core.messages.evaluation import Answer, Ask, Call, Wanted
 from samestep.core.reduce.tree_sum import Value
 from samestep.protocol.history import History
-from samestep.protocol.leader.evaluations import EvaluationScheduler
-from samestep.protocol.leader.stored_sums import MAX_RESULTS
+from samestep.protocol.leader.steps.evaluations import EvaluationScheduler
+from samestep.protocol.leader.steps.stored_sums import MAX_RESULTS
 from samestep.protocol.member.evaluations import EvaluationRelay
 from samestep.protocol.member.worker import Worker
 

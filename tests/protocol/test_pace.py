@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from samestep.core.entries import Machine, Pacing, StateSource, View
-from samestep.protocol.leader.pace import Pace
+from samestep.protocol.leader.steps.pace import Pace
 
 SEEDS = [0, 1, *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(2, 10))]
 

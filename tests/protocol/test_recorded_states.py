@@ -2,7 +2,7 @@
 
 from samestep.core.messages.agents import Findings
 from samestep.protocol.history import History
-from samestep.protocol.leader.commits import state_check, state_mismatch
+from samestep.protocol.leader.steps.commits import state_check, state_mismatch
 from samestep.protocol.tally import Tally
 
 

@@ -4,7 +4,7 @@ import pytest
 
 from samestep.core.entries import Machine, Policy, Settings, Start
 from samestep.core.messages.agents import Heartbeat, Process
-from samestep.protocol.leader.roster import Roster
+from samestep.protocol.leader.membership.roster import Roster
 
 START = Start(Settings("corpus", 1, ((0, 8),), None, 1, False), 9, "", (), "", {})
 A, B = Machine(1, "a:1", 2, "a"), Machine(2, "b:1", 2, "b")

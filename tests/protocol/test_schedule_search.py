@@ -7,8 +7,8 @@ from statistics import mean
 import pytest
 
 from samestep.core.reduce.teams import Schedule
-from samestep.protocol.leader.routing import candidates
-from samestep.protocol.leader.routing.search import Search, Times
+from samestep.protocol.leader.steps.routing import candidates
+from samestep.protocol.leader.steps.routing.search import Search, Times
 
 ZONES = ("",) * 64
 DIRECT, HALVES = Schedule(64), Schedule(32)

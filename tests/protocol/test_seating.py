@@ -4,8 +4,8 @@ import pytest
 
 from samestep.core.entries import Machine, Policy
 from samestep.core.messages.agents import Heartbeat
-from samestep.protocol.leader.roster import Roster
-from samestep.protocol.leader.seating import seat
+from samestep.protocol.leader.membership.roster import Roster
+from samestep.protocol.leader.membership.seating import seat
 
 
 def machines(zones):

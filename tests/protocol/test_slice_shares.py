@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from samestep.core.entries import Machine
-from samestep.protocol.leader.routing.slice_shares import SliceShares
+from samestep.protocol.leader.steps.routing.slice_shares import SliceShares
 
 
 def seated(count):

@@ -6,7 +6,7 @@ from samestep.core.entries import Machine, Policy, StateSource, View
 from samestep.core.messages.agents import Heartbeat
 from samestep.protocol.consensus import Lead
 from samestep.protocol.history import History
-from samestep.protocol.leader.takeover import Takeover
+from samestep.protocol.leader.membership.takeover import Takeover
 
 MEMBER, SPARE = Machine(1, "a:1", 1, "a"), Machine(2, "b:1", 1, "b")
 NEVER = 99

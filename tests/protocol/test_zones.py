@@ -13,8 +13,8 @@ from samestep.core.reduce.spec import Spec
 from samestep.core.reduce.teams import Learned, Routing, Schedule, form
 from samestep.protocol import borders
 from samestep.protocol.layout import MachineLayout
-from samestep.protocol.leader.pace.counts import Forecast
-from samestep.protocol.leader.routing.choice import RoutingChoice
+from samestep.protocol.leader.steps.pace.counts import Forecast
+from samestep.protocol.leader.steps.routing.choice import RoutingChoice
 from samestep.protocol.member.plans import Plans
 from samestep.protocol.shared_slots import shared_slots
 from samestep.protocol.tally import Tally

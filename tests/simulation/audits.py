@@ -13,7 +13,7 @@ from samestep.core.errors import Exit
 from samestep.protocol import audit_plan
 from samestep.protocol.audit_record import AuditRecord
 from samestep.protocol.layout import ranks_by_place
-from samestep.protocol.leader import verdicts
+from samestep.protocol.leader.integrity import verdicts
 
 from . import job as jobs
 from . import shards

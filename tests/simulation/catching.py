@@ -7,8 +7,9 @@ from multiprocessing import Pool
 from queue import SimpleQueue
 
 from samestep.core.shards import mending
-from samestep.protocol.leader import shards, suspects
-from samestep.protocol.leader.newcomers import Newcomers
+from samestep.protocol.leader.integrity import suspects
+from samestep.protocol.leader.membership.newcomers import Newcomers
+from samestep.protocol.leader.recovery import shards
 from samestep.protocol.member.shards.pieces import Pieces
 from samestep.protocol.member.steps import Steps
 from samestep.protocol.polls import Poll

@@ -13,8 +13,9 @@ from samestep.core.entries import Policy, Recover
 from samestep.core.errors import NOTICE_S, TURNED_AWAY, Exit
 from samestep.core.reduce import schedule, teams
 from samestep.protocol import layout
-from samestep.protocol.leader import cover, pace
-from samestep.protocol.leader.routing import candidates, search, slice_shares
+from samestep.protocol.leader.membership import cover
+from samestep.protocol.leader.steps import pace
+from samestep.protocol.leader.steps.routing import candidates, search, slice_shares
 from samestep.protocol.member import exchange, plans, state_transfer
 from samestep.protocol.member.blocks import assembly, download
 from samestep.protocol.member.blocks.routes import route

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from samestep.core.keepers import FORESEEN, Keepers
 from samestep.core.messages.workers import Admit, Done
-from samestep.protocol.leader import carried
+from samestep.protocol.leader.recovery import carried
 
 from . import job
 from .carried import Carried

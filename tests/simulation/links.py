@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from samestep.core.entries import Policy, Recover
 from samestep.core.messages.agents import Enrol, Heartbeat, HeartbeatReply
-from samestep.protocol.leader.takeover import Takeover
+from samestep.protocol.leader.membership.takeover import Takeover
 
 from .job import Job, shrunk
 from .roles import Agent, JobCoordinator

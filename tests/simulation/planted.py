@@ -12,17 +12,19 @@ from samestep.protocol.consensus.lineage import Lineage
 from samestep.protocol.consensus.log import Log, LogCopy
 from samestep.protocol.consensus.node import Node
 from samestep.protocol.consensus.replication import LogFollower, LogLeader
-from samestep.protocol.leader import closing, departures, recovery
-from samestep.protocol.leader.arrivals import Arrivals
-from samestep.protocol.leader.bad_links import BadLinks
-from samestep.protocol.leader.checkpoint_schedule import CheckpointSchedule
-from samestep.protocol.leader.cover import Cover
-from samestep.protocol.leader.cover_review import CoverReview
-from samestep.protocol.leader.delivery import Delivery
-from samestep.protocol.leader.pace import Pace
-from samestep.protocol.leader.roster import Roster
-from samestep.protocol.leader.running import Running
-from samestep.protocol.leader.takeover import Takeover
+from samestep.protocol.leader.checkpoints.checkpoint_schedule import CheckpointSchedule
+from samestep.protocol.leader.membership import departures
+from samestep.protocol.leader.membership.arrivals import Arrivals
+from samestep.protocol.leader.membership.bad_links import BadLinks
+from samestep.protocol.leader.membership.cover import Cover
+from samestep.protocol.leader.membership.cover_review import CoverReview
+from samestep.protocol.leader.membership.roster import Roster
+from samestep.protocol.leader.membership.takeover import Takeover
+from samestep.protocol.leader.recovery import plan
+from samestep.protocol.leader.steps import closing
+from samestep.protocol.leader.steps.delivery import Delivery
+from samestep.protocol.leader.steps.pace import Pace
+from samestep.protocol.leader.steps.running import Running
 from samestep.protocol.leader.term import Term
 from samestep.protocol.matching import Matching
 from samestep.protocol.member.assignments import Assignments
@@ -213,7 +215,7 @@ SHARD_BUGS = {
 FORK_BUGS = {
     "an attempt under the parent's limit": (Steps.advance, "and is_settled", ""),
     "a replay of the parent's steps": (
-        recovery.latest_restore,
+        plan.latest_restore,
         "max(provable, history.origin)",
         "provable",
     ),

@@ -5,8 +5,8 @@ from contextlib import nullcontext
 from msgspec.structs import replace
 
 from samestep.protocol.history import History
-from samestep.protocol.leader import closing
-from samestep.protocol.leader.pace import Pace
+from samestep.protocol.leader.steps import closing
+from samestep.protocol.leader.steps.pace import Pace
 from samestep.protocol.member.assignments import Assignments
 
 from . import job as jobs

@@ -7,7 +7,8 @@ import pytest
 from samestep.core.entries import StateSource
 from samestep.core.errors import Exit
 from samestep.core.shards.placement import holders
-from samestep.protocol.leader import entering, shards
+from samestep.protocol.leader.membership import entering
+from samestep.protocol.leader.recovery import shards
 from samestep.protocol.member.shards import moves
 
 from .churn import ChurnJob

@@ -16,7 +16,7 @@ from samestep.core.errors import Exit
 from samestep.core.messages.agents import Action
 from samestep.core.messages.blocks import BlockPart
 from samestep.core.messages.workers import Donate
-from samestep.protocol.leader import cover
+from samestep.protocol.leader.membership import cover
 from samestep.protocol.member.blocks import assembly, download
 from samestep.protocol.member.following.supplier import Supplier
 

@@ -6,9 +6,9 @@ from msgspec.structs import replace
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Action, Activity, Stall
 from samestep.protocol.halt import MustHalt
-from samestep.protocol.leader.monitor import Monitor
-from samestep.protocol.leader.roll_call import RollCall
-from samestep.protocol.leader.stopping import Stopping
+from samestep.protocol.leader.recovery.roll_call import RollCall
+from samestep.protocol.leader.steps.monitor import Monitor
+from samestep.protocol.leader.steps.stopping import Stopping
 from samestep.protocol.member.following.supplier import Supplier
 
 from .planted import plant

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from samestep.core.entries import Policy
 from samestep.core.errors import DataError, Exit
-from samestep.protocol.leader.checkpoint_schedule import CheckpointSchedule
+from samestep.protocol.leader.checkpoints.checkpoint_schedule import CheckpointSchedule
 from samestep.storage.checkpoints import Checkpoints
 from samestep.storage.traffic import files_in
 

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from samestep.core.entries import Footprint, Policy, StateSource
 from samestep.core.messages.shards import Declared
-from samestep.protocol.leader import shards
+from samestep.protocol.leader.recovery import shards
 from samestep.protocol.member.shards.pieces import Pieces
 
 from .churn import ChurnAgent

@@ -8,9 +8,9 @@ from msgspec.structs import replace
 
 from samestep.core.entries import Policy, StateSource
 from samestep.core.errors import Exit
-from samestep.protocol.leader.cover import Cover
-from samestep.protocol.leader.lateness import Lateness
-from samestep.protocol.leader.roster import Roster
+from samestep.protocol.leader.membership.cover import Cover
+from samestep.protocol.leader.membership.roster import Roster
+from samestep.protocol.leader.steps.lateness import Lateness
 
 from . import roles
 from .departures import give_notice
@@ -57,7 +57,7 @@ def save_slowly(job, agents):
 
 @pytest.mark.parametrize("places", [[0], [4], [0, 1, 2]])
 def test_a_leaver_ends_its_share_of_a_checkpoint(begin, places, monkeypatch):
-    monkeypatch.setattr("samestep.protocol.leader.departures.can_wait", lambda *_: False)
+    monkeypatch.setattr("samestep.protocol.leader.membership.departures.can_wait", lambda *_: False)
     job = begin()
     history = job.referee.history
     going = [each for each in job.agents() if each.member.context.place in places]

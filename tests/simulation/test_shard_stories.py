@@ -7,7 +7,7 @@ import pytest
 
 from samestep.core.entries import Policy, StateSource
 from samestep.core.errors import Exit
-from samestep.protocol.leader import checkpoint_schedule
+from samestep.protocol.leader.checkpoints import checkpoint_schedule
 from samestep.protocol.member.shards.pieces import Pieces
 from samestep.protocol.member.shards.saving import PieceSaving
 from samestep.protocol.member.shards.step import ShardedStep

@@ -9,7 +9,7 @@ import pytest
 
 from samestep.client import Target
 from samestep.core.messages.agents import StopRequest
-from samestep.protocol.leader.carried import REBUILD_S
+from samestep.protocol.leader.recovery.carried import REBUILD_S
 from samestep.storage.run_files import RunFiles
 
 pytestmark = [

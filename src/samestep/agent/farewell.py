@@ -16,7 +16,7 @@ import logging
 
 from samestep.agent.process import Process
 from samestep.core.messages.workers import Ending, FromWorker, Unhurried
-from samestep.protocol.leader.deadlines import SILENT_DEADLINES, Wait
+from samestep.protocol.leader.steps.deadlines import SILENT_DEADLINES, Wait
 from samestep.protocol.member.worker import Worker
 from samestep.system.effort import Efforts, is_paused
 

@@ -36,7 +36,7 @@ from samestep.core.errors import (
     without_traceback,
 )
 from samestep.core.messages.agents import ExitOrder, Heartbeat, Process
-from samestep.protocol.leader.copies import uncopied
+from samestep.protocol.leader.checkpoints.copies import uncopied
 from samestep.protocol.member.member import Member
 from samestep.protocol.ports import Value
 from samestep.storage.former_files import FormerFiles

@@ -13,7 +13,7 @@ from samestep.launcher.last_word import tell_caller
 from samestep.launcher.local import run_job
 from samestep.launcher.options import MAX_LOCAL_MACHINES, AgentOptions
 from samestep.launcher.supervisor import RunResult
-from samestep.protocol.leader.stopping import UNRECORDED
+from samestep.protocol.leader.steps.stopping import UNRECORDED
 from samestep.storage.run_files import RunFiles
 
 

@@ -68,10 +68,10 @@ from samestep.protocol.consensus import Message
 from samestep.protocol.consensus.log import fill_block
 from samestep.protocol.consensus.messages import Heritage, Prepare
 from samestep.protocol.history import History
-from samestep.protocol.leader.abdication import Abdication
-from samestep.protocol.leader.evaluations import EvaluationScheduler
 from samestep.protocol.leader.leader import Leader
-from samestep.protocol.leader.takeover import Takeover
+from samestep.protocol.leader.membership.abdication import Abdication
+from samestep.protocol.leader.membership.takeover import Takeover
+from samestep.protocol.leader.steps.evaluations import EvaluationScheduler
 from samestep.protocol.succession import host_in
 from samestep.system.event_loop import SteadyClock, run
 from samestep.system.paths import Location

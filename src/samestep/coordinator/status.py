@@ -19,7 +19,7 @@ from samestep.core.messages.status import (
 from samestep.core.reduce import teams
 from samestep.protocol.history import History
 from samestep.protocol.leader.leader import Leader
-from samestep.protocol.leader.shards import weakest_copies
+from samestep.protocol.leader.recovery.shards import weakest_copies
 
 _PHASES = "read", "compute", "wait", "reduce", "commit"
 _MOST_SLOW = 5

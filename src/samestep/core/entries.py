@@ -110,7 +110,7 @@ class Policy(Record, frozen=True):
     until: int | None = None  # Checkpoint and stop on entering this step.
     replay_from: int | None = None  # Start from no later state than this step's.
     keep_every: int | None = None  # Keep a checkpoint of each multiple of this step for good.
-    self_test: bool = True  # After a resume. See `protocol.leader.proofs`.
+    self_test: bool = True  # After a resume. See `leader.integrity.proofs`.
     # This shows hidden state in a job's first minute. It is off because the worker that it restarts
     # loses whatever else it has collected. Use it to try a program. See journal/recover-origin.md.
     self_test_new_job: bool = False
@@ -120,7 +120,9 @@ class Policy(Record, frozen=True):
     # It is off because it needs fixed slots and a shared folder, and waits without limit for
     # machines. Use it for preemptible ones. See journal/pool.md.
     pool: bool = False
-    audit: float | None = None  # The share of slots to repeat. See `protocol.leader.audits`.
+    audit: float | None = (
+        None  # The share of slots to repeat. See `leader.integrity.audits`.
+    )
     # What the program that committed the steps has rebuilt for `until`, as `StateCheck.whole`.
     until_state: int | None = None
 
@@ -373,7 +375,7 @@ class Halt(Record, frozen=True, tag=6):
     agents: tuple[int, ...]
     time: float
     by_command: bool = False  # Whether `samestep stop` had asked for it, and not signals alone.
-    acquits: bool = False  # See `protocol.leader.suspects.Acquittal`.
+    acquits: bool = False  # See `leader.integrity.suspects.Acquittal`.
 
 
 class Resize(Record, frozen=True, tag=7):
@@ -514,7 +516,7 @@ class Wrong(StrEnum):
 
 
 class Finding(Record, frozen=True, tag=21):
-    """Other machines have outvoted this one at `step`. See `protocol.leader.suspects`."""
+    """Other machines have outvoted this one at `step`. See `leader.integrity.suspects`."""
 
     machine: Machine
     rank: int  # The first of its ranks that differed.

@@ -35,7 +35,7 @@ from samestep.launcher.early_stop import STOPPED_EARLY
 from samestep.launcher.processes import Processes
 from samestep.launcher.progress import Progress
 from samestep.launcher.run_folder import RunFolder
-from samestep.protocol.leader.arrivals import lost_run
+from samestep.protocol.leader.membership.arrivals import lost_run
 from samestep.storage.claims import FolderClaim
 from samestep.system import patience
 from samestep.system.event_loop import SteadyClock

@@ -5,7 +5,7 @@ import msgspec
 from samestep.core.entries import Settings, Start
 from samestep.core.errors import UsageError
 from samestep.postmortem.ledger_reader import LedgerReader
-from samestep.protocol.leader.commits import differing_keys
+from samestep.protocol.leader.steps.commits import differing_keys
 
 
 class Comparison(msgspec.Struct):

@@ -42,8 +42,8 @@ from samestep.postmortem.rerun import (
 from samestep.postmortem.series import rows_of
 from samestep.protocol.agreement import changes_between
 from samestep.protocol.history import History, forked_job_id
-from samestep.protocol.leader.proofs import fork_before
-from samestep.protocol.leader.stopping import UNRECORDED, other_state
+from samestep.protocol.leader.integrity.proofs import fork_before
+from samestep.protocol.leader.steps.stopping import UNRECORDED, other_state
 from samestep.protocol.old_runs import lacks_modes
 from samestep.protocol.retention import File
 from samestep.state.state import has_changed_modes

@@ -44,7 +44,7 @@ from samestep.postmortem.ledger_reader import LedgerReader
 from samestep.postmortem.trust import require_own_program
 from samestep.protocol.data_plan import plan_of
 from samestep.protocol.history import edited_inputs
-from samestep.protocol.leader.recovery import latest_restore
+from samestep.protocol.leader.recovery.plan import latest_restore
 from samestep.storage.archive import Archive
 from samestep.storage.checkpoints import Checkpoints
 from samestep.storage.own_inputs import earlier_inputs

@@ -17,7 +17,7 @@ from samestep.launcher.options import AgentOptions
 from samestep.launcher.supervisor import RunResult
 from samestep.postmortem.ledger_reader import LedgerReader
 from samestep.postmortem.rerun import rerun_to
-from samestep.protocol.leader import carried
+from samestep.protocol.leader.recovery import carried
 from samestep.state.checkpoint_file import carried_in
 from samestep.state.outside.comparing import names_in, unlike_names
 from samestep.storage.checkpoint_reader import new_bytes

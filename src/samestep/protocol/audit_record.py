@@ -1,4 +1,4 @@
-"""What the ledger says of audits so far. `protocol.leader.audits` decides from this alone."""
+"""What the ledger says of audits so far. `leader.integrity.audits` decides from this alone."""
 
 from collections import defaultdict, deque
 from itertools import zip_longest

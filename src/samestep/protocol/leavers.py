@@ -7,7 +7,7 @@ it has left at once only if the leader has heard of its notice. Otherwise it get
 from samestep.core.errors import DataError, Unavailable
 from samestep.core.messages.agents import Drain
 from samestep.core.messages.status import AgentStatus, Status
-from samestep.protocol.leader.copies import uncopied
+from samestep.protocol.leader.checkpoints.copies import uncopied
 
 
 class Leavers:

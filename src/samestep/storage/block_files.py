@@ -3,7 +3,7 @@
 A file is named by its bytes, and also by the job and the step that wrote it. Readers take any file
 with the right bytes. The step is for deleting: an order to delete what one step wrote, however late
 it is carried out, cannot hit the same bytes that another step has written since. The *edition* does
-the same for a replay that writes one step again. See `protocol.leader.checkpoint_schedule`.
+the same for a replay that writes one step again. See `leader.checkpoints.checkpoint_schedule`.
 """
 
 import re

@@ -38,7 +38,7 @@ class Action(IntEnum):
 
 
 class Trust(IntEnum):
-    """How far a worker is trusted. `protocol.leader.proofs` has the table that moves it on."""
+    """How far a worker is trusted. `leader.integrity.proofs` has the table that moves it on."""
 
     NO_STATE = 0
     COMPUTE_UNTESTED = 1
@@ -75,12 +75,12 @@ class Directive(Record, frozen=True, tag=True):
     check: bool = False  # Digest the whole state, even if it is not due.
     pass_done: bool = False  # The loop's pass after this step is known to have run to its end.
     last: bool = False  # The loop ends here.
-    # An untested worker may run this step only before a witness. See `protocol.leader.proofs`.
+    # An untested worker may run this step only before a witness. See `leader.integrity.proofs`.
     needs_witness: bool = False
     witness: int | None = None  # The rank whose slots such workers compute too.
     restart: int | None = None  # Replace this rank's worker, for the self-test.
     counts: tuple[int, ...] | None = None  # With `balance`, each place's slots. Empty means even.
-    # The rest is for `balance` too. See `protocol.leader.cover`.
+    # The rest is for `balance` too. See `protocol.leader.membership.cover`.
     following: tuple[int, ...] = ()  # The ids of the machines that hold no slot and have no vote.
     loads: bytes = b""  # While some do, how busy each place is. The least busy cover first.
     covers: bool = False  # The step does not wait for a new worker that has yet to be admitted.
@@ -280,7 +280,7 @@ class Vote(Record, frozen=True, tag=True):
     timing: Timing
     checked: bool = False  # Every one of them digested its state.
     dispute: str = ""  # How their proofs differ.
-    # When results arrived. See `protocol.leader.routing.slice_shares`.
+    # When results arrived. See `protocol.leader.steps.routing.slice_shares`.
     arrivals: dict[int, dict[int, float]] = field(default_factory=dict)
     busy_s: dict[int, float] = field(default_factory=dict)  # By place, its slowest worker's time.
     late_metrics: LateMetrics = field(default_factory=dict)
@@ -410,7 +410,7 @@ class Heartbeat(Record, frozen=True, tag=True):
     run: Enrolled = Enrolled()
     pieces: tuple[int, ...] = ()  # Those of the sharded state that it has, as of `step`.
     loose: tuple[int, ...] = ()  # The steps that have left blocks which none of `files` names.
-    is_newcomer: bool = False  # See `protocol.leader.newcomers`.
+    is_newcomer: bool = False  # See `protocol.leader.membership.newcomers`.
     misfit: Misfit | None = None  # If that is its `failure`, which may then be another's fault.
     uncopied: tuple[Copy, str] | None = None  # The last such order that has failed, and why.
     collects: bool = False  # See `Delivered`.

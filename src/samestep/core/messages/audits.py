@@ -1,4 +1,4 @@
-"""What the leader, the agents and the workers say of an audit. See `protocol.leader.audits`."""
+"""What the leader, the agents and the workers say of an audit. See `leader.integrity.audits`."""
 
 from msgspec import field
 

@@ -1,4 +1,4 @@
-"""What the leader and the machines say of a checkpoint. See `protocol.leader.shares`."""
+"""What the leader and the machines say of a checkpoint. See `leader.checkpoints.shares`."""
 
 from collections.abc import Sequence
 
@@ -46,7 +46,7 @@ class Join(Record, frozen=True):
 
 
 class Copy(Record, frozen=True):
-    """Tells a machine to copy a checkpoint from another's disk. See `protocol.leader.copies`."""
+    """Tells a machine to copy a checkpoint from another's disk. See `leader.checkpoints.copies`."""
 
     file: tuple[int, int]
     source: Machine

@@ -48,13 +48,14 @@ from samestep.core.messages.agents import (
 )
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History
-from samestep.protocol.leader import departures, proofs, suspects
-from samestep.protocol.leader.arrivals import Arrivals
-from samestep.protocol.leader.cover import Cover
-from samestep.protocol.leader.newcomers import Newcomers
+from samestep.protocol.leader.integrity import proofs, suspects
+from samestep.protocol.leader.membership import departures
+from samestep.protocol.leader.membership.arrivals import Arrivals
+from samestep.protocol.leader.membership.cover import Cover
+from samestep.protocol.leader.membership.newcomers import Newcomers
 from samestep.protocol.leader.notices import Notices
-from samestep.protocol.leader.roll_call import EndOfView, RollCall
-from samestep.protocol.leader.running import Running
+from samestep.protocol.leader.recovery.roll_call import EndOfView, RollCall
+from samestep.protocol.leader.steps.running import Running
 from samestep.protocol.leader.term import Term
 from samestep.protocol.ports import LeaderPort
 

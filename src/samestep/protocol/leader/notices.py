@@ -8,8 +8,8 @@ from samestep.core.keepers import WITNESS, Keepers
 from samestep.core.reduce.spec import spell
 from samestep.protocol.agreement import changes
 from samestep.protocol.history import History
-from samestep.protocol.leader.cover import may_cover
-from samestep.protocol.leader.proofs import rank_to_restart
+from samestep.protocol.leader.integrity.proofs import rank_to_restart
+from samestep.protocol.leader.membership.cover import may_cover
 from samestep.protocol.overrides import overrides
 from samestep.protocol.state_checks import TurnedNan
 

@@ -9,15 +9,15 @@ from samestep.core.entries import Commit, Machine, StateCheck, View
 from samestep.core.messages.agents import Action, Directive, Heartbeat, HeartbeatReply
 from samestep.core.messages.barriers import Stand
 from samestep.protocol.history import History
-from samestep.protocol.leader import carried, shards
-from samestep.protocol.leader.checkpoint_schedule import CheckpointSchedule
-from samestep.protocol.leader.copies import Copies
-from samestep.protocol.leader.deadlines import Deadlines
-from samestep.protocol.leader.delivery import Delivery
-from samestep.protocol.leader.invitations import Invitations
-from samestep.protocol.leader.pace import Pace
-from samestep.protocol.leader.roster import Roster
-from samestep.protocol.leader.routing.choice import RoutingChoice
+from samestep.protocol.leader.checkpoints.checkpoint_schedule import CheckpointSchedule
+from samestep.protocol.leader.checkpoints.copies import Copies
+from samestep.protocol.leader.membership.invitations import Invitations
+from samestep.protocol.leader.membership.roster import Roster
+from samestep.protocol.leader.recovery import carried, shards
+from samestep.protocol.leader.steps.deadlines import Deadlines
+from samestep.protocol.leader.steps.delivery import Delivery
+from samestep.protocol.leader.steps.pace import Pace
+from samestep.protocol.leader.steps.routing.choice import RoutingChoice
 from samestep.protocol.ports import LeaderPort
 
 

@@ -22,8 +22,8 @@ from samestep.core.reduce.spec import Name, Spec, label, spell
 from samestep.core.shards.specs import NORM, WEIGHTS
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.layout import vote_team
-from samestep.protocol.leader.deadlines import LATE_DEADLINES, SILENT_DEADLINES
-from samestep.protocol.leader.stalls import SAMPLED_KEYS
+from samestep.protocol.leader.steps.deadlines import LATE_DEADLINES, SILENT_DEADLINES
+from samestep.protocol.leader.steps.stalls import SAMPLED_KEYS
 from samestep.protocol.member.backlog import Backlog
 from samestep.protocol.member.exchange import Exchange
 from samestep.protocol.member.following.parcels import Item

@@ -123,7 +123,7 @@ class Heartbeats:
         self.send()
 
     def take_notice(self, within_s: float) -> None:
-        """The machine will be gone by then. See `protocol.leader.departures`."""
+        """The machine will be gone by then. See `protocol.leader.membership.departures`."""
         gone_at = self._port.now() + within_s
         if self._gone_at is None or gone_at < self._gone_at:
             self._gone_at = gone_at

@@ -16,7 +16,7 @@ from samestep.core.reduce.tree import Spans, joined
 from samestep.protocol.agreement import require_same
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.layout import keeps_role, keeps_start
-from samestep.protocol.leader.proofs import Evidence
+from samestep.protocol.leader.integrity.proofs import Evidence
 from samestep.protocol.member.dealer import Dealer
 from samestep.protocol.member.worker import Worker
 from samestep.protocol.ports import Workers

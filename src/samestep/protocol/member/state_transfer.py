@@ -12,8 +12,8 @@ from samestep.core.messages.blocks import Label
 from samestep.core.messages.shards import DropRun
 from samestep.core.messages.workers import Admit, Donate
 from samestep.core.reduce.combine import Bytes
-from samestep.protocol.leader.proofs import Evidence
-from samestep.protocol.leader.recovery import OTHER_INITIAL_STATE
+from samestep.protocol.leader.integrity.proofs import Evidence
+from samestep.protocol.leader.recovery.plan import OTHER_INITIAL_STATE
 from samestep.protocol.member.blocks.download import Stored
 from samestep.protocol.member.blocks.routes import route, takers_by_donor
 from samestep.protocol.member.blocks.swarm import Swarm

@@ -22,7 +22,7 @@ from samestep.core.messages.shards import PieceDone
 from samestep.core.messages.workers import CarriedBytes, Crashing
 from samestep.core.reduce.combine import Bytes
 from samestep.core.reduce.work import has_failed
-from samestep.protocol.leader.proofs import TRUST, Evidence, evidence_of
+from samestep.protocol.leader.integrity.proofs import TRUST, Evidence, evidence_of
 from samestep.protocol.member.following.parcels import Item
 from samestep.protocol.member.worker_run import WorkerRun
 from samestep.protocol.tally import compare_passes

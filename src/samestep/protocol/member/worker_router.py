@@ -31,8 +31,8 @@ from samestep.core.messages.workers import (
 from samestep.core.reduce.combine import Bytes
 from samestep.protocol.agreement import require_unaltered
 from samestep.protocol.halt import MustHalt
-from samestep.protocol.leader.carried import copy_will_do
-from samestep.protocol.leader.deadlines import LATE_DEADLINES, Wait
+from samestep.protocol.leader.recovery.carried import copy_will_do
+from samestep.protocol.leader.steps.deadlines import LATE_DEADLINES, Wait
 from samestep.protocol.member.context import Context
 from samestep.protocol.member.first_state import FirstStates
 from samestep.protocol.member.heartbeats import Heartbeats

@@ -1,7 +1,7 @@
 """A second run of the body, with another rank's slots, whose contributions are only hashed.
 
 A restored worker proves itself in this way. The digests are compared with those of what the witness
-contributed in its one real run. See `protocol.leader.proofs`.
+contributed in its one real run. See `protocol.leader.integrity.proofs`.
 """
 
 from collections.abc import Callable

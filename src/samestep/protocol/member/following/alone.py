@@ -8,7 +8,7 @@ them, and then enters. The states are compared at that step.
 from samestep.core.messages.agents import Directive, Vote
 from samestep.core.messages.workers import Committed
 from samestep.protocol.halt import left_early
-from samestep.protocol.leader import cover
+from samestep.protocol.leader.membership import cover
 from samestep.protocol.member.context import Context
 from samestep.protocol.member.following.follower import deliver
 from samestep.protocol.member.following.parcels import Item, set_aside

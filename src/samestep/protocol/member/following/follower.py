@@ -3,7 +3,7 @@
 Its workers run the body with no part, get the committed results, and run the loop's pass as usual.
 So they end in the state that they would have had, and miss no pass. A machine with no state, or one
 whose next results no machine has kept, first gets a copy of a later state. A new worker also
-repeats slot 0 of one committed step, as its proof. See `protocol.leader.proofs`.
+repeats slot 0 of one committed step, as its proof. See `protocol.leader.integrity.proofs`.
 """
 
 from collections.abc import Callable
@@ -11,8 +11,8 @@ from collections.abc import Callable
 from samestep.core.messages.agents import Action, KnownWork
 from samestep.core.messages.workers import Admit, Result
 from samestep.protocol.halt import left_early
-from samestep.protocol.leader.deadlines import LATE_DEADLINES, start_s
-from samestep.protocol.leader.proofs import Evidence
+from samestep.protocol.leader.integrity.proofs import Evidence
+from samestep.protocol.leader.steps.deadlines import LATE_DEADLINES, start_s
 from samestep.protocol.member.context import Context
 from samestep.protocol.member.following.fetcher import Fetcher
 from samestep.protocol.member.following.parcels import Item, Parcel, lendable

@@ -1,0 +1,1 @@
+"""Whether a machine's results can be believed: proofs, audits and reviews."""

@@ -1,0 +1,332 @@
+"""With `balance`, which machines follow: they keep their ranks, but hold no slot and have no vote.
+
+    A machine                   When                                     How
+    follows                     it is late, or behind at a roll call     in a new view
+    follows                     it lacks workers, or must restore one    between two steps
+    contributes again           it has caught up                         between two steps
+    contributes, and is awaited the step needs every rank                in either way
+
+A step needs every rank if it ends the loop or saves a checkpoint that a pass could be lost behind.
+A follower is also awaited if it is at work, and no more results can be kept for it, or if it will
+never catch up. See `laggards.py`.
+
+A periodic checkpoint or a resize waits until no follower owes passes. After a deadline, the step
+*recalls* those that do. It still goes on without workers that have yet to call `join`, since they
+may never. A follower gets its state from a peer, so the leader can know that it has none only by
+*holding it back* from that until it has said that its workers have joined.
+
+It is not let go during a step that recalls others. One of those may have missed the pass before
+that step, which a follower with an older state would run, and then have nothing to compare with.
+
+In a sharded job only the machines that are `behind` follow, and none is let go. See `entering.py`.
+"""
+
+from collections import Counter
+from collections.abc import Collection, Sequence
+
+from samestep.core.entries import Machine, Policy, Recover, StateSource, View
+from samestep.core.messages.agents import Heartbeat, Trust
+from samestep.protocol.history import History
+from samestep.protocol.layout import contributors
+from samestep.protocol.leader.membership.laggards import Laggards
+from samestep.protocol.leader.membership.roster import Roster
+from samestep.protocol.leader.recovery.carried import is_needed_by_all
+from samestep.protocol.leader.steps.lateness import Lateness
+
+# Each machine keeps up to this much of results for followers, but no fewer and no more steps.
+# For new workers, which lose nothing by starting afresh, it keeps as much again as the only copy.
+KEPT_BYTES, LEAST_KEPT_STEPS, MOST_KEPT_STEPS = 1 << 30, 4, 10_000
+_CATCH_UP_S = 0.05  # A follower that is no further behind, or by one step, has caught up.
+_SOON_STEPS = 2  # A late machine that goes on within this many steps was hardly worth covering.
+_SILENT_HEARTBEATS = 3
+_TRIES = (
+    2  # To cover the same machines at one step. Each try is a view, which begins the deadline anew.
+)
+_LINGER_S = 0.02  # A shorter step costs little to compute again, and would feel the extra message.
+
+
+def may_cover(history: History, policy: Policy) -> bool:
+    """Whether the job may go on without some of its ranks, as far as the ledger says."""
+    balances = history.start is not None and history.start.balance
+    settled = history.trial is None and history.broke_at is None and not history.finished
+    settled &= history.view is None or history.view.ahead != history.cursor
+    # A sharded job goes on only without new machines, for which it would then have to go back.
+    balances &= not (history.sharding and is_needed_by_all(history, policy))
+    return balances and settled and history.cursor > 0 and policy.recover is not Recover.ORIGIN
+
+
+class Cover:
+    def __init__(self, history: History, roster: Roster) -> None:
+        self.following: tuple[int, ...] = ()  # Agents' ids.
+        self.held_back: tuple[int, ...] = ()
+        self.keep_from = self.all_keep_from = 0
+        self.needs_parts = False  # See `Following`.
+        self.lateness = Lateness(history)
+        self._history, self._roster = history, roster
+        self._needs_all_at: int | None = None
+        self._recalls_at: int | None = None
+        self._stateless: set[int] = set()  # Those held back that are known to have no state.
+        self._laggards = Laggards()
+        self._late_at: dict[int, int] = {}  # The step at which each was lately found late.
+        # A step, and how often each set of machines was late there.
+        self._tried_at, self._tries = -1, Counter[frozenset[int]]()
+        self._check_until = -1
+        self._put_off_at: float | None = None  # See `has_held_up`.
+        self._lingers_from, self._rest_steps = 0, 100
+
+    def enter_view(self, view: View, *, needs_all: bool) -> None:
+        self._view, step = view, view.start
+        self._unusual_until = step
+        # A needy machine has no slots in the first step, so it proves nothing if that is replayed.
+        self._needy_prove_at = step + (step + 1 == self._history.cursor)
+        self._known_from: dict[int, tuple[int, int]] = {}  # See `proved`.
+        stay = [each.id for each in view.machines if each.id in self.following]
+        self.following, self.held_back = (), view.behind
+        self._stateless &= set(view.behind)
+        self._joined: set[int] = set()  # Those that are let go when the step has ended.
+        self.keep_from = min(self.keep_from, step - 1) if view.behind else step - 1
+        self.all_keep_from = self.keep_from
+        # A machine that gets a live state has missed a pass, so followers could not compare theirs.
+        if needs_all or (view.needy and view.source is StateSource.LIVE and not view.shards):
+            self.need_all(step)
+        if view.shards:
+            self.following, self._stateless = view.behind, set(view.behind)
+        elif self.is_on(step) and self.recalls(step):
+            self._relieve(sorted(self._stateless))
+        elif self.is_on(step):
+            self._relieve([*view.behind, *stay, *self._short_of_workers()])
+            if not set(view.behind) <= set(self.following):
+                self.following = ()
+                self.need_all(step)
+        if any(
+            x.follower.followed or x.machine.id in view.behind
+            for x in self._heartbeats(self.contributors)
+        ):
+            self._check_until = step + 1
+
+    def hear(self, heartbeat: Heartbeat) -> bool:
+        """Takes a heartbeat of this view. Returns whether its machine waits to be let go."""
+        agent = heartbeat.machine.id
+        if agent not in self.held_back or self._view.shards:
+            return False
+        if not (any(heartbeat.trust) or heartbeat.trouble or heartbeat.loop.rewind):
+            if not heartbeat.activity.joining:
+                self._stateless.add(agent)
+                return False
+            if agent in self.following and self.recalls(self._history.cursor):
+                self._joined.add(agent)
+                return False
+        self._let_go({agent})
+        return not any(heartbeat.trust)
+
+    @property
+    def is_allowed(self) -> bool:
+        return not self.needs_parts and may_cover(self._history, self._roster.policy)
+
+    @property
+    def covers_late(self) -> bool:
+        """A sharded step frees its gradients, so covering would cost more than most waits."""
+        return self.is_allowed and self._history.sharding is None
+
+    def is_on(self, step: int) -> bool:
+        """Whether this step may pass without a machine that is late or a worker that is new."""
+        is_new = step == self._history.cursor != self._needs_all_at
+        return is_new and self.is_allowed
+
+    def recalls(self, step: int) -> bool:
+        return step == self._recalls_at
+
+    def waits_in_vain(self, step: int) -> bool:
+        """Whether a recall waits for a machine that has since been found to have no state."""
+        awaited = self._stateless.difference(self.following) if self.recalls(step) else ()
+        return self.is_on(step) and any(self.may_lose([each]) for each in awaited)
+
+    def lingers(self, step: int) -> bool:
+        """Whether workers wait for slots to cover. See `protocol.member.assignments`."""
+        is_worthwhile = self.covers_late and self.lateness.usual_s > _LINGER_S
+        return step >= self._lingers_from and self.is_on(step) and is_worthwhile
+
+    def stop_lingering(self, step: int) -> None:
+        """Every rank waits. Some slots may contribute a key only after the loop over the parts."""
+        self._lingers_from, self._rest_steps = step + self._rest_steps, 4 * self._rest_steps
+
+    def need_all(self, step: int) -> None:
+        self._needs_all_at = step
+
+    def found_late(self, agents: Collection[int], step: int) -> None:
+        self._late_at |= dict.fromkeys(agents, step)
+        if self._tried_at != step:
+            self._tried_at, self._tries = step, Counter()
+        self._tries[frozenset(agents)] += 1
+
+    def next_step(
+        self, step: int, result_bytes: int, *, needs_all: bool, recall: bool = False
+    ) -> None:
+        """Chooses who follows at `step`. The step before had results of this size."""
+        if self._history.sharding:
+            self.keep_from = self.all_keep_from = step
+            self._needs_all_at = step if needs_all else self._needs_all_at
+            return
+        self._judge_guesses(step)
+        self._let_go(self._joined)
+        before, awaited = self.following, not self._keep_results(step, result_bytes)
+        if needs_all or awaited or not self._laggards.awaited.keys().isdisjoint(before):
+            self.need_all(step)
+        if self.is_on(step) and recall:
+            self._recalls_at = step
+            self.following = tuple(each for each in before if each in self._stateless)
+        elif self.is_on(step):
+            self.following = tuple(each for each in before if not self._caught_up(each, step))
+            self._relieve(self._short_of_workers())
+        else:
+            self.following = ()
+        if set(before) - set(self.following):
+            self._check_until = step + 1
+        if before != self.following:
+            self._unusual_until = step
+
+    @property
+    def contributors(self) -> Sequence[Machine]:
+        return contributors(self._view, self.following)
+
+    @property
+    def owes_passes(self) -> bool:
+        """Whether a machine may have yet to run passes that others have run."""
+        return not self._stateless.issuperset(self.following)
+
+    def has_held_up(self, date: float, *, due: bool) -> bool:
+        """Whether a checkpoint or a resize that is `due` has waited a deadline for owed passes."""
+        is_put_off = due and (self.owes_passes or self._put_off_at)
+        self._put_off_at = (self._put_off_at or date) if is_put_off else None
+        return date - (self._put_off_at or date) > self._roster.policy.deadline_s
+
+    def must_check(self, step: int) -> bool:
+        """Whether all states are compared at this step, since a rank is new or back."""
+        return step <= self._check_until
+
+    def must_prove(self, step: int) -> bool:
+        """Whether a contributor has a worker that is to prove itself at this step."""
+        news = self._news()
+        trusts = {trust for each in news for trust in each.trust or [Trust.NO_STATE]}
+        is_ready = Trust.COMPUTE_UNTESTED in trusts or any(each.activity.joining for each in news)
+        view = self._view  # In a sharded job, the first step waits for a machine that is needy.
+        is_ready |= bool(view.shards and view.needy) and step <= self._needy_prove_at
+        if must := is_ready or (Trust.NO_STATE in trusts and not self.is_on(step)):
+            self._check_until, self._unusual_until = step + 1, step
+        elif Trust.UPDATE_UNTESTED in trusts:
+            self._check_until = max(step, self._check_until)
+        return must
+
+    def proved(self, directive: tuple[int, int]) -> None:
+        """A proof has passed. Its machines' heartbeats show that once they hear this directive."""
+        self._known_from |= {machine.id: directive for machine in self.contributors}
+
+    def work(self, step: int) -> float:
+        """How many usual steps this one may be worth."""
+        short = self.following or any(
+            x.activity.starting for x in self._heartbeats(self._view.machines)
+        )
+        return 1 + bool(short) + (step <= self._unusual_until)
+
+    def may_lose(self, agents: Collection[int]) -> bool:
+        """Whether the others can take these machines' slots."""
+        rest = [each for each in self.contributors if each.id not in agents]
+        trusted = any(Trust.TRUSTED in each.trust for each in self._heartbeats(rest))
+        return trusted and len(rest) >= (self._roster.policy.min_machines or 1)
+
+    def watch_followers(self, step: int, now: float) -> None:
+        """Call between two steps, before `next_step`."""
+        heard = (self._fresh(agent) for agent in self.following)
+        steps = {x.machine.id: x.step for x in heard if x and any(x.trust)}
+        self._laggards.review(steps, step, now, self._roster.policy.machine_timeout_s)
+
+    def has_tried(self, agents: Collection[int]) -> bool:
+        """Whether covering just these machines has failed too often at this step.
+
+        A roll call may find no plan that leaves them behind, as when one is a keeper.
+        """
+        return self._tried_at == self._history.cursor and self._tries[frozenset(agents)] >= _TRIES
+
+    def is_awaited(self, agent: int) -> bool:
+        """Whether covering this machine for being late is known to be of no use."""
+        return agent in self._laggards.awaited and self._fresh(agent) is not None
+
+    def _keep_results(self, step: int, result_bytes: int) -> bool:
+        """Returns False if a follower that is at work needs more than can be kept."""
+        fitting = KEPT_BYTES // max(result_bytes, 1)
+        self.keep_from, self.all_keep_from, is_enough = step - 1, step - max(fitting, 1), True
+        for agent in self.following:
+            heartbeat = self._roster.heartbeats.get(agent)
+            is_new = heartbeat is not None and Trust.TRUSTED not in heartbeat.trust
+            keepers = len(self._view.machines) - len(self.following) if is_new else 1
+            limit = step - min(max(fitting, LEAST_KEPT_STEPS) * keepers, MOST_KEPT_STEPS)
+            if (first := _first_needed(heartbeat)) <= limit and self._at_work(agent):
+                is_enough = False
+            else:
+                first = max(first, limit)
+            self.keep_from = min(self.keep_from, first)
+            self.all_keep_from = min(self.all_keep_from, step if is_new else first)
+        return is_enough
+
+    def _judge_guesses(self, step: int) -> None:
+        """Catching up may take long, so it is enough that a late machine has moved on."""
+        recent = {each: at for each, at in self._late_at.items() if step <= at + _SOON_STEPS}
+        heartbeats = ((self._fresh(each), at) for each, at in recent.items())
+        wrong = any(x and (x.follower.caught_up or x.step > at) for x, at in heartbeats)
+        self._late_at = {} if wrong else recent
+        self.lateness.step_passed(guessed_wrong=wrong)
+
+    def _let_go(self, agents: set[int]) -> None:
+        self._stateless -= agents
+        self.held_back = tuple(each for each in self.held_back if each not in agents)
+        self._joined = self._joined - agents
+
+    def _relieve(self, agents: Sequence[int]) -> None:
+        for agent in agents:
+            if agent not in self.following and self.may_lose([agent]):
+                self.following = (*self.following, agent)
+
+    def _short_of_workers(self) -> list[int]:
+        if self._view.source is not StateSource.LIVE:
+            return []
+        return [each.machine.id for each in self._news() if self._is_short(each)]
+
+    def _news(self) -> list[Heartbeat]:
+        """The contributors' heartbeats, but for those that a proof has made out of date."""
+        heartbeats = self._heartbeats(self.contributors)
+        return [x for x in heartbeats if x.heard >= self._known_from.get(x.machine.id, (0, 0))]
+
+    def _is_short(self, heartbeat: Heartbeat) -> bool:
+        """Whether its slots would take it longer than they would the other machines."""
+        missing = heartbeat.trust.count(Trust.NO_STATE) / heartbeat.machine.workers
+        return heartbeat.activity.joining or missing > 1 / len(self._view.machines)
+
+    def _caught_up(self, agent: int, step: int) -> bool:
+        if (heartbeat := self._fresh(agent)) is None or self._is_short(heartbeat):
+            return False
+        lag = step - 1 - heartbeat.step
+        return heartbeat.follower.caught_up and (
+            lag <= 1 or lag * self.lateness.usual_s <= _CATCH_UP_S
+        )
+
+    def _at_work(self, agent: int) -> bool:
+        heartbeat = self._fresh(agent)
+        return heartbeat is not None and (
+            heartbeat.activity.passing or heartbeat.activity.unhurried
+        )
+
+    def _fresh(self, agent: int) -> Heartbeat | None:
+        heartbeat = self._roster.heartbeats.get(agent)
+        if heartbeat is None or heartbeat.view != self._view.number:
+            return None
+        longest_s = _SILENT_HEARTBEATS * self._roster.policy.heartbeat_s
+        return heartbeat if self._roster.silence_s(agent) <= longest_s else None
+
+    def _heartbeats(self, machines: Sequence[Machine]) -> list[Heartbeat]:
+        heartbeats = self._roster.heartbeats
+        return [heartbeats[each.id] for each in machines if each.id in heartbeats]
+
+
+def _first_needed(heartbeat: Heartbeat | None) -> int:
+    """A machine with no state may get it from one that has yet to hear of the last commit."""
+    return heartbeat.step - (not any(heartbeat.trust)) if heartbeat else 0

@@ -1,0 +1,221 @@
+"""What the leader does about machines that have had notice, and say so in their heartbeats.
+
+    The machine is                         It goes
+    a spare                                at once
+    a member that the job can do without   between two steps, once its heir has started the program
+    ...whose notice is shorter than that   between two steps, with or without an heir
+    ...or shorter than the step            now, and the others take its slots
+    one of a pool that has no spare        after a few more steps, as far as its notice allows
+    one of too few, or has the last state  when the job has saved, as for a stop
+
+After that save a pool waits for machines, a job with enough spares goes on, and any other halts.
+A pool calls the save off once it is needless, since it would otherwise wait out any outage.
+A machine that has left the view stays while another is fetching from it, until a checkpoint in
+which it has a share is written, and until others have the checkpoints that it keeps. See `copies`.
+
+No entry of the ledger records a notice. A machine that goes too soon is an ordinary fault.
+"""
+
+from math import inf
+
+from samestep.core.entries import StateSource, View
+from samestep.core.errors import DEPARTURE, Exit
+from samestep.core.messages.agents import ExitOrder, Heartbeat
+from samestep.core.shards.placement import holders
+from samestep.protocol.layout import contributors
+from samestep.protocol.leader.recovery.carried import is_needed_by_all, moves_keeper
+from samestep.protocol.leader.recovery.plan import newest_checkpoint
+from samestep.protocol.leader.recovery.shards import are_whole
+from samestep.protocol.leader.term import Term
+
+_HAND_OVER_STEPS = 0.25  # What a machine needs after the commit, for its pass and its pieces.
+_PASS_STEPS = 0.1
+_WAITING_STEPS = 2  # With notice for so many more steps, it waits for a better moment.
+_FURTHER_STEPS = 3  # So `drain` returns soon, however long a notice it was given.
+
+
+def review(term: Term) -> None:
+    """Says which members the next view is to leave out, or asks for a save."""
+    roster = term.roster
+    leaving = roster.notices.keys() & term.members.keys()
+    term.saved_for &= leaving
+    if leaving <= term.saved_for or term.stop_requested:
+        roster.going = set(term.saved_for)
+        return
+    is_enough = has_enough_without(term, leaving)
+    heard = term.member_heartbeats
+    if all(each.holds is None for each in heard) and (is_enough or roster.policy.pool):
+        term.saved_for = leaving  # There is nothing to save.
+    elif not (is_enough and _keeps_state(term, leaving)):
+        term.stop_requested = term.saves_for_notice = True
+    ends = term.directive.step == term.history.limit or any(each.loop.left for each in heard)
+    roster.going = set(term.saved_for) if term.stop_requested or ends else leaving
+
+
+def calls_off_save(term: Term) -> bool:
+    """Call only where the view then ends, since it may have been told to close."""
+    leaving = term.roster.notices.keys() & term.members.keys()
+    is_saving = term.roster.policy.pool and term.stop_requested and term.saves_for_notice
+    is_needless = is_saving and has_enough_without(term, leaving) and _keeps_state(term, leaving)
+    if is_needless:
+        term.stop_requested = term.saves_for_notice = False
+    return is_needless
+
+
+def outlives_save(term: Term) -> bool:
+    """Call when a stop is about to halt the job. Returns whether it goes on, or waits, instead."""
+    if is_pause := _is_pause(term, term.directive.step):
+        term.saved_for = term.roster.notices.keys() & term.members.keys()
+        term.roster.going = set(term.saved_for)
+        term.stop_requested = term.saves_for_notice = False
+    return is_pause
+
+
+def delays_halt(term: Term) -> bool:
+    """Whether a stop for a notice waits, since its halt would send the leavers' copies away."""
+    return term.saves_for_notice and bool(term.copies.awaited(others_may_come=False))
+
+
+def needs_one_checkpoint(term: Term, step: int) -> bool:
+    """Whether a save that closes at this step can leave out that step's checkpoint.
+
+    New workers begin from the one before, and prove themselves by coming to this step's state.
+    A stop's last checkpoint is only for its user.
+    """
+    history = term.history
+    if not (_is_pause(term, step) and history.last_run + 1 == step == history.cursor):
+        return False
+    before = newest_checkpoint(history, term.roster.heartbeats, step - 1, step - 1)
+    return before is not None and step != history.limit and step - 1 in history.retention.kept
+
+
+def can_wait(term: Term, step_s: float) -> bool:
+    """Call between two steps."""
+    return _notice_s(term) > _WAITING_STEPS * step_s + _hand_over_s(term, step_s)
+
+
+def works_on(term: Term, further_steps: int) -> bool:
+    """Whether leavers that have run so many steps for their notice's sake should run another."""
+    roster = term.roster
+    is_needed = roster.policy.pool and not roster.spares(tuple(term.members.values()))
+    is_working = not roster.going.issubset(term.directive.following)
+    return is_needed and is_working and further_steps < _FURTHER_STEPS
+
+
+def outlasts_notice(term: Term, step_s: float, elapsed_s: float) -> bool:
+    """Whether a contributor is likely to be gone before this step ends."""
+    left_s = _notice_s(term, but=term.directive.following)
+    after_s = _hand_over_s(term, step_s)
+    staying = {x: each for x, each in term.roster.heartbeats.items() if x not in term.roster.going}
+    if term.history.sharding and are_whole(term.history, term.directive.step, staying):
+        # It has only its pass left, and the others would compute the whole step again.
+        after_s = max(_PASS_STEPS * step_s, term.roster.policy.heartbeat_s)
+    return left_s < max(step_s - elapsed_s, 0.0) + after_s
+
+
+def may_end_step(term: Term, answers: list[Heartbeat]) -> bool:
+    """Whether a new leader's first view keeps the leavers, so that the step's work is kept.
+
+    If a member has failed too, the others begin the step again in any case.
+    """
+    roster = term.roster
+    if term.saved_for or len(answers) < len(term.members) or any(x.trouble for x in answers):
+        return False
+    have_state = all(x.holds is not None for x in answers if x.machine.id in roster.going)
+    return have_state and not outlasts_notice(term, roster.step_s, 0.0)
+
+
+def release(term: Term, step: int, *, is_short: bool = False) -> None:
+    """Sends away those that have nothing left to hand over. Call with no entry on its way.
+
+    `is_short` means that the job waits for machines, so that nobody could take anything over.
+    """
+    roster, awaited = term.roster, term.copies.awaited(others_may_come=True)
+    term.copies.tell_leavers()
+    for agent in [*roster.notices]:
+        if agent in term.members and not (is_short and agent in term.saved_for):
+            continue
+        heartbeat = roster.heartbeats[agent]
+        if not is_short and _is_source(term, heartbeat, step):
+            continue
+        is_unshared = agent in term.members and term.port.entries_everywhere() < term.saved_entries
+        has_time = roster.notices[agent] > term.port.now()
+        is_saving = not is_short and term.checkpoint_schedule.has_share(heartbeat.machine)
+        if has_time and (is_unshared or is_saving or agent in awaited):
+            continue
+        term.copies.see_off(agent, others_may_come=True)
+        term.port.send(agent, ExitOrder(Exit.STOPPED, DEPARTURE))
+        term.released.add(agent)
+        roster.forget(agent)
+
+
+def _is_pause(term: Term, step: int) -> bool:
+    roster, until = term.roster, term.roster.policy.until
+    if not (term.stop_requested and term.saves_for_notice) or (until is not None and step >= until):
+        return False
+    leaving = roster.notices.keys() & term.members.keys()
+    return roster.policy.pool or has_enough_without(term, leaving)
+
+
+def has_enough_without(term: Term, leaving: set[int]) -> bool:
+    roster, view = term.roster, term.history.view
+    term.note_program()
+    before, roster.going = roster.going, leaving
+    members = view.job_machines if view and term.members else ()
+    machines = roster.choose_machines(members, term.wanted_machines, resize=False)
+    roster.going = before
+    return not isinstance(machines, str)
+
+
+def _keeps_state(term: Term, leaving: set[int]) -> bool:
+    """Whether the job could go on from the workers that stay."""
+    holding = {each.machine.id for each in term.member_heartbeats if each.holds is not None}
+    holding -= _restarted_as_first(term, leaving)
+    if holding <= leaving.union(term.directive.following) or _goes_back_for_heirs(term):
+        return False
+    return not moves_keeper(term.history, term.roster.policy, leaving)
+
+
+def _restarted_as_first(term: Term, leaving: set[int]) -> set[int]:
+    """The machine whose only worker would become rank 0, and has read another rank."""
+    heard, members = term.roster.heartbeats, tuple(term.members.values())
+    first = next((heard.get(each.id) for each in members if each.id not in leaving), None)
+    if first is None or first.machine.workers > 1 or not first.loop.has_read_rank:
+        return set()
+    return set() if term.roster.spares(members) else {first.machine.id}
+
+
+def _goes_back_for_heirs(term: Term) -> bool:
+    """Whether a new worker would send the job back to a checkpoint, which should then be fresh."""
+    members = tuple(term.members.values())
+    return is_needed_by_all(term.history, term.roster.policy) and bool(term.roster.spares(members))
+
+
+def _notice_s(term: Term, but: tuple[int, ...] = ()) -> float:
+    notices = term.roster.notices
+    ends = (notices[agent] for agent in term.roster.going.difference(but) if agent in notices)
+    return min(ends, default=inf) - term.port.now()
+
+
+def _hand_over_s(term: Term, step_s: float) -> float:
+    return max(_HAND_OVER_STEPS * step_s, term.roster.policy.heartbeat_s)
+
+
+def _is_source(term: Term, heartbeat: Heartbeat, step: int) -> bool:
+    """Whether a member may have yet to get from it what the view's first step needs."""
+    view, machine = term.history.view, heartbeat.machine
+    if view is None or not term.members or step > view.start:
+        return False
+    if machine in view.donors:
+        return True
+    given = heartbeat.pieces if view.shards and heartbeat.step == view.start else ()
+    return bool(given) and not _have_arrived(term, view, given)
+
+
+def _have_arrived(term: Term, view: View, pieces: tuple[int, ...]) -> bool:
+    assert view.shards is not None
+    heard = (term.roster.heartbeats.get(machine.id) for machine in contributors(view, view.behind))
+    is_live = view.source is StateSource.LIVE
+    held = [{*x.pieces} if x and x.view == view.number and is_live else set() for x in heard]
+    places = holders(view.shards.placement)
+    return all(piece in held[place] for piece in pieces for place in places[piece])

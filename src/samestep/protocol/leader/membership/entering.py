@@ -1,0 +1,139 @@
+"""How new workers come into a sharded job with `balance`, without holding up a step.
+
+    The machine's workers       It is                         It has
+    have yet to call `join`     `behind`, for a whole view    no slot, piece or vote
+    wait in `join`              needy, in the next view       a vote
+    have had a step committed   like any other                slots too
+    have had two                seated, in a further view     pieces too
+
+So it fetches the state and proves itself while the others compute one step, whose new weights it
+gets as they do. Nobody keeps a result for it. A machine that still has some workers stays in, with
+fewer slots until the new ones have entered. See journal/entering.md.
+
+Slots are summed in their order, so a donor that has no room for gradients beside its snapshot would
+hold every machine up. It then *rests*: it has no slots either. See journal/long-steps.md.
+"""
+
+from collections.abc import Sequence
+from itertools import accumulate
+
+from msgspec.structs import replace
+
+from samestep.core.entries import Machine, StateSource, View
+from samestep.core.messages.agents import Heartbeat, Trust
+from samestep.core.shards.turns import in_turns
+from samestep.protocol.layout import keeps_start
+from samestep.protocol.leader.membership.cover import Cover
+from samestep.protocol.leader.recovery.plan import Recovery
+from samestep.protocol.leader.recovery.shards import budget, shortfall
+from samestep.protocol.leader.term import Term
+from samestep.protocol.shared_slots import even_counts
+
+_GRAIN = 64
+_FOR_EACH_RESTING = 4  # So many other machines must have the state.
+
+
+def starting(
+    term: Term, cover: Cover, machines: Sequence[Machine], plan: Recovery
+) -> tuple[int, ...]:
+    """The ids of the machines that the next view goes on without."""
+    history, view = term.history, term.history.view
+    is_live = plan.source is StateSource.LIVE and not plan.ahead
+    if view is None or not (history.sharding and is_live and cover.is_on(plan.start)):
+        return ()
+    was, will_be = _first_ranks(view.machines), _first_ranks(machines)
+    was |= {agent: first for agent, (first, _) in term.invitations.open.items()}
+
+    def is_ready(heartbeat: Heartbeat) -> bool:
+        """A worker that waits in `join` may be started again if it gets another rank."""
+        agent = heartbeat.machine.id
+        if any(heartbeat.trust):
+            return agent in term.members and heartbeat.step == plan.start
+        keeps = agent in was and keeps_start(term.roster.policy, was[agent], will_be[agent])
+        return heartbeat.activity.joining and keeps
+
+    behind = tuple(agent for agent in plan.needy if not is_ready(term.roster.heartbeats[agent]))
+    rest = [each for each in machines if each.id not in behind]
+    is_enough = len(rest) >= (term.roster.policy.min_machines or 1)
+    return behind if is_enough and not shortfall(history, rest) else ()
+
+
+def without_entered(term: Term, cover: Cover, plan: Recovery) -> Recovery:
+    """A machine whose workers have had a step committed is not trusted yet, but needs nothing."""
+    is_live = plan.source is StateSource.LIVE and not plan.ahead
+    if not (term.history.sharding and is_live and cover.is_on(plan.start)):
+        return plan
+    level = (each for each in term.member_heartbeats if each.step == plan.start and each.trust)
+    entered = {each.machine.id for each in level if min(each.trust) >= Trust.UPDATE_UNTESTED}
+    return plan._replace(needy=tuple(each for each in plan.needy if each not in entered))
+
+
+def with_few_donors(term: Term, cover: Cover, view: View) -> View:
+    """If they are to rest, each zone has one. However many it serves, it sends one copy."""
+    lasts = {each.zone: each for each in view.donors if each in view.machines}
+    few = replace(view, donors=tuple(lasts.values()))
+    return few if _resting(term, cover, few) else view
+
+
+def _resting(term: Term, cover: Cover, view: View) -> set[int]:
+    if not (view.needy and view.donors and _deals(cover, view, view.start)):
+        return set()
+    room = budget(term.history, view)
+    if room is None or room.rooms(room.width)[0] >= room.sending(room.width) + room.weights:
+        return set()
+    zones = {each.zone for each in view.machines if each.id in view.needy}
+    is_local = zones <= {each.zone for each in view.donors}
+    giving = {each.id for each in view.donors if each.zone in zones or not is_local}
+    others = {each.id for each in view.machines} - {*giving, *view.needy, *view.behind}
+    return giving if len(others) >= _FOR_EACH_RESTING * len(giving) else set()
+
+
+def _deals(cover: Cover, view: View, step: int) -> bool:
+    is_live = view.source is StateSource.LIVE and step >= view.ahead
+    return view.shards is not None and cover.is_allowed and is_live
+
+
+def best_witness(term: Term, view: View, dealt: Sequence[int]) -> int | None:
+    """The id of the machine that has slot 0. Any other would compute that after its own slots."""
+    if (room := budget(term.history, view)) is None:
+        return None
+    turns = zip(view.machines, in_turns(dealt, room.width), strict=True)
+    return next(machine.id for machine, spans in turns if spans and not spans[0][0])
+
+
+def is_due(term: Term, view: View) -> bool:
+    """Whether a machine that is behind waits in `join`."""
+    heard = map(term.roster.heartbeats.get, view.behind if view.shards else ())
+    return any(each and each.view == view.number and each.activity.joining for each in heard)
+
+
+def counts(term: Term, cover: Cover, view: View, step: int) -> tuple[int, ...] | None:
+    """Each place's slots, by its workers that have the state. None if all have."""
+    if not _deals(cover, view, step):
+        return None
+    idle = {*view.needy, *_resting(term, cover, view)} if step == view.start else ()
+    able = []
+    for machine in view.machines:
+        heartbeat = term.roster.heartbeats.get(machine.id)
+        if machine.id in view.behind or machine.id in idle:
+            able.append(0)
+        elif heartbeat is None:
+            able.append(machine.workers)
+        else:
+            able.append(sum(map(bool, heartbeat.trust)))
+    if not any(able) or sum(able) == view.world_size:
+        return None
+    usual = term.pace.counts or [machine.workers for machine in view.machines]
+    weighted = {
+        place: replace(machine, workers=1 + _GRAIN * usual[place] * able[place] // machine.workers)
+        for place, machine in enumerate(view.machines)
+        if able[place]
+    }
+    slots = recorded.slots if (recorded := term.recorded(step)) else term.history.slots
+    found = dict(zip(weighted, even_counts(slots, [*weighted.values()]), strict=True))
+    return tuple(found.get(place, 0) for place in range(len(able)))
+
+
+def _first_ranks(machines: Sequence[Machine]) -> dict[int, int]:
+    firsts = accumulate((each.workers for each in machines), initial=0)
+    return dict(zip((each.id for each in machines), firsts, strict=False))

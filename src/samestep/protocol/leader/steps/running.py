@@ -1,0 +1,612 @@
+"""The leader's phase while a view runs: it opens each step, gathers the votes, and closes it."""
+
+from msgspec.structs import replace
+
+from samestep.core.entries import (
+    Commit,
+    Compared,
+    Entry,
+    Matched,
+    Recover,
+    StateSource,
+    Timing,
+    View,
+)
+from samestep.core.messages.agents import (
+    Action,
+    Directive,
+    Heartbeat,
+    KnownWork,
+    ListAgain,
+    ResultList,
+    Trust,
+    Vote,
+)
+from samestep.protocol.agreement import Agreement
+from samestep.protocol.layout import among_contributors, may_leave_one, vote_heads
+from samestep.protocol.leader.integrity import odd_states, proofs
+from samestep.protocol.leader.integrity.audits import Audits
+from samestep.protocol.leader.membership import departures, entering
+from samestep.protocol.leader.membership.cover import Cover
+from samestep.protocol.leader.membership.cover_review import CoverReview
+from samestep.protocol.leader.recovery import carried, shards, survivor
+from samestep.protocol.leader.recovery.plan import ends_unmatched, reason_to_go_back
+from samestep.protocol.leader.recovery.roll_call import EndOfView
+from samestep.protocol.leader.steps.closing import REPLAYED, close_step
+from samestep.protocol.leader.steps.commits import state_check
+from samestep.protocol.leader.steps.monitor import Monitor
+from samestep.protocol.leader.steps.stopping import Stopping, may_save
+from samestep.protocol.leader.term import Term
+from samestep.protocol.tally import Tally
+
+
+class Running:
+    def __init__(self, term: Term, cover: Cover, view: View) -> None:
+        self._term, self._cover, self._view = term, cover, view
+        self._monitor = Monitor(term, view)
+        self._audits = Audits(term, view)
+        self._stopping = Stopping(term, view)
+        self._admitting = self._nears_stop = self._resizing = self._resize_is_due = False
+        self._heirs_are_ready = False  # Those that take the places of machines with notice.
+        self._told_at: int | None = None  # The first step that began after it knew of those.
+        self._tally = self._last_tally = Tally(view.number, view.start)
+        self._misfit: Heartbeat | None = None  # The first that has one.
+        self._witness: int | None = None
+        self._hashes = self._marks = False
+        self._parting: EndOfView | None = None  # It waits until the ranks have compared states.
+        self._has_recorded_parting = False
+        # A machine that may be left alone needs a checkpoint, from which its passes can be matched.
+        self._may_leave_one = may_leave_one(view)
+        self._lacks_copy = self._may_leave_one and term.history.cursor > 0 and self._has_state
+        self._lacks_copy &= not all(each.files for each in term.member_heartbeats)
+        self._untested = bool(view.needy) or (
+            proofs.least_trust(term.member_heartbeats) <= Trust.COMPUTE_UNTESTED
+        )
+        self._self_test_step = proofs.self_test_step(
+            term.history, view, term.roster.policy, term.member_heartbeats
+        )
+        if shards.is_at_risk(term.history, view):
+            term.checkpoint_schedule.hasten()
+        term.routing_choice.enter_view(view)
+        if any(each.follower.needs_parts for each in term.member_heartbeats):
+            term.pace.keep_parts()
+        term.pace.fit_counts(term.history.slots, term.routing_choice.sides)
+        departures.review(term)
+        self._has_lost_keeper = False
+        self._cover.enter_view(view, needs_all=self._needs_all(view.start))
+        self._agreement = Agreement(term.history, term.members, later=self._cover.following)
+        # Sharded steps are long, and under churn each may be the first of its view.
+        is_new = view.start == term.unbegun == term.history.cursor > view.ahead
+        if view.shards and view.source is StateSource.LIVE and is_new:
+            schedule, date = term.checkpoint_schedule, term.port.date()
+            if schedule.due(term.roster.policy, date) and not self._cover.owes_passes:
+                schedule.begin(view.start, date, essential=False)
+        term.tell_all(self._open(view.start), view)
+
+    @property
+    def waiting_for(self) -> str:
+        term = self._term
+        if links := term.roster.failing_links():
+            return links
+        if term.checkpoint_schedule.step is not None and self._all_voted:
+            checkpoint = f"the checkpoint of step {term.checkpoint_schedule.step}"
+            return ", and ".join(filter(None, (checkpoint, term.deadlines.waiting_for)))
+        return term.deadlines.waiting_for or "the ranks to compare their states" * self.is_parting
+
+    @property
+    def is_parting(self) -> bool:
+        return self._parting is not None
+
+    def welcome(self, heartbeat: Heartbeat) -> None:
+        if heartbeat.policy != self._term.roster.policy and not heartbeat.enlisted:
+            self._term.port.warn(
+                f"the agent at {heartbeat.machine.home} was started with other options than the "
+                "running job, whose own stay in force. To change them, stop the job and resume it"
+            )
+
+    def hear(self, message: Heartbeat | Vote | ResultList) -> bool:
+        """Returns whether there is something to decide. Raises `MustHalt`."""
+        if isinstance(message, ResultList):
+            self._tally.add_list(message)
+            return self._all_voted
+        vote = message if isinstance(message, Vote) else message.vote
+        # A heartbeat of an older view may be a dead agent's, from before the program was changed.
+        if isinstance(message, Heartbeat) and message.view == self._view.number:
+            self._monitor.hear(message)
+            if message.misfit and message.machine.id in self._term.members:
+                self._misfit = self._misfit or message
+            self._has_lost_keeper |= self._loses_keeper(message)
+            if self._cover.hear(message):
+                self._term.tell_all(replace(self._term.directive, held_back=self._cover.held_back))
+            if message.start is not None:
+                self._agreement.hear(message.machine, message.start)
+        if vote is not None:
+            if vote.findings.lost and vote.view == self._view.number:
+                policy = self._term.roster.policy
+                lost = carried.check_restore(self._term.history, policy, vote.findings)
+                self._term.lacks.update(lost if policy.replay_from is not None else ())
+            self._tally.add(vote)
+            if isinstance(message, Heartbeat) and self._tally.unlisted.intersection(vote.listers):
+                self._term.port.send(message.machine.id, ListAgain(vote.view, self._tally.step))
+        is_urgent = self._may_admit or bool(self._monitor.fault) or self._has_lost_keeper
+        is_urgent |= self._misfit is not None
+        return (vote is not None and self._all_voted) or is_urgent
+
+    def _loses_keeper(self, heartbeat: Heartbeat) -> bool:
+        term, view = self._term, self._view
+        if not (term.balances and self._admitting and term.directive.action is Action.RUN):
+            return False
+        had_state = view.source is StateSource.LIVE or heartbeat.step > view.start
+        had_state &= heartbeat.step > term.history.origin
+        return had_state and carried.has_lost_keeper(term.history, term.roster.policy, heartbeat)
+
+    def decide(self, *, review: bool) -> Entry | EndOfView | None:
+        """With `review`, it also looks for faults. Raises `MustHalt`."""
+        term, monitor = self._term, self._monitor
+        if self._misfit:
+            return odd_states.judge_misfit(term, self._view, self._misfit, self._last_tally.since)
+        if self._tally.difference:  # Nothing else may end the view, or that would be forgotten.
+            return self._count_votes(review=review)
+        if self._view.shards and self._view.behind and not self._cover.is_on(term.directive.step):
+            return EndOfView("the step needs every rank", planned=True)
+        if self._has_lost_keeper and not monitor.fault:
+            return EndOfView("a worker that collects data outside `state` was lost")
+        if self._may_admit and not monitor.fault:
+            return self._admit()
+        if review:
+            if term.stop_requested and self._view.ahead - term.directive.step > survivor.STOP_STEPS:
+                return EndOfView("the job stops before its replay has ended", planned=True)
+            if not monitor.fault and (end := self._review.follower_needed()):
+                return end
+            if not monitor.fault and (end := self._review_notices()):
+                return end
+            if term.stop_requested and not (term.directive.check or self._all_voted):
+                self._nears_stop = True  # If every rank hears in time, the stop saves this step.
+                term.tell_all(replace(term.directive, check=True))
+            if term.stop_requested and term.saves_for_notice:
+                self._save_for_notice()
+            self._resizing = term.roster.should_resize(self._view.machines, term.wanted_machines)
+            self._resizing &= not term.roster.going
+            self._resizing = self._resizing and term.prepare_next_view(resize=True)
+            self._resizing &= term.copies.may_dismiss(self._surplus())
+            owing = self._cover.owes_passes or any(x.loop.owing for x in term.member_heartbeats)
+            self._resize_is_due = self._resizing
+            self._resizing &= not owing  # Those passes are run under the old ranks.
+            if entry := monitor.review(self._opened_serial, self._tally, all_voted=self._all_voted):
+                return entry
+        if self._all_voted and self._agreement.has_heard(self._cover.contributors):
+            if self._parting is not None:
+                return self._part(self._parting)
+            slots = term.directive.slots
+            if term.directive.action is Action.RUN and not self._tally.holds_each_once(slots):
+                return EndOfView(f"a slot of step {self._tally.step} was not computed exactly once")
+            if objection := self._audits.judge(self._tally):
+                return objection
+            if self._marks and survivor.moves_mark(term, self._tally):
+                return Matched(self._tally.step, state_check(self._tally, term.history))
+            self._tally.checked &= not self._cover.owes_passes
+            testing = term.directive.step == self._self_test_step and not term.stop_requested
+            testing = testing and proofs.restart_is_harmless(term.history, self._tally, slots)
+            late = self._cover.following if self._cover.owes_passes else ()
+            term.delivery.voted(self._tally, late)
+            closed = close_step(
+                term,
+                self._view,
+                self._tally,
+                self._stopping,
+                resizing=self._resizing,
+                self_test=testing,
+            )
+            if isinstance(closed, Commit):
+                closed = self._audits.stamped(closed, self._tally)
+            if isinstance(closed, Commit) and (written := self._tally.findings.written):
+                new = (name for name in written if name not in term.history.written)
+                closed = replace(closed, written=tuple(new))
+            if decision := self.pass_step() if closed is REPLAYED else closed:
+                return decision
+        if monitor.fault:
+            monitor.stop_if_ending()
+            return EndOfView(monitor.fault)
+        if not (review and term.balances) or self._all_voted:
+            return None
+        if term.directive.lingers and self._review.all_idle:
+            self._cover.stop_lingering(term.directive.step)
+            self.refresh()
+        return self._review.contributor_late()
+
+    def _surplus(self) -> set[int]:
+        """The members that the coming resize leaves out."""
+        term, members = self._term, self._view.machines
+        if not self._resizing or term.wanted_machines >= len(members):
+            return set()
+        staying = term.roster.choose_machines(members, term.wanted_machines, resize=True)
+        return set() if isinstance(staying, str) else {x.id for x in {*members} - {*staying}}
+
+    def _count_votes(self, *, review: bool) -> Entry | None:
+        monitor, tally = self._monitor, self._tally
+        if self._all_voted or monitor.fault:
+            return odd_states.judge(self._term, self._view, tally)
+        return monitor.review(self._opened_serial, tally, all_voted=False) if review else None
+
+    def pass_step(self) -> EndOfView | None:
+        """The step is committed, or its replay matched.
+
+        Opens the next step, or ends the view if its machines are to change.
+        """
+        term, cover, step = self._term, self._cover, self._term.directive.step + 1
+        self._learn_from_step()
+        term.unbegun = step if step > self._view.ahead else None
+        if work := self._tally.findings.work:
+            for agent in self._unproven_followers():
+                term.port.send(agent, KnownWork(step - 1, work))
+        if (end := self._change_of_machines(step)) and (
+            self._leaves_one(end) or self._drops_keeper(end)
+        ):
+            self._parting = end
+            term.roster.keep_slow()  # A fault in the meantime calls a swap off.
+        elif end:
+            term.announce(replace(term.directive, step=step))
+            return end
+        followers, policy, date = cover.following, term.roster.policy, term.port.date()
+        is_new = step == term.history.cursor and self._parting is None
+        is_new &= step > self._view.ahead  # A survivor's state is compared before it is saved.
+        sooner = self._may_leave_one and self._has_state
+        sooner &= not (followers or term.history.matching.owed)
+        if is_new and sooner and self._lacks_copy:
+            self._lacks_copy = False
+            term.checkpoint_schedule.hasten()
+        due = is_new and term.checkpoint_schedule.due(policy, date, sooner=sooner)
+        if term.balances:
+            size = sum(each.common_size for each in self._tally.lists.values())
+            overdue = cover.has_held_up(date, due=due or self._resize_is_due)
+            cover.watch_followers(step, term.port.now())
+            cover.next_step(step, size, needs_all=self._needs_all(step), recall=overdue)
+        if (due or self._saves_replay(step, date)) and not cover.owes_passes:
+            term.checkpoint_schedule.begin(step, date, essential=False)
+        term.announce(self._open(step))
+        heads = vote_heads(among_contributors(self._view, cover.following))
+        for agent in {*(machine.id for machine in heads), *followers, *cover.following}:
+            term.port.send(agent, term.directive)
+        return None
+
+    def refresh(self) -> None:
+        """The ledger has an entry that may change what the agents are to do at this step."""
+        self._term.tell_all(self._directive_for(self._term.directive.step))
+
+    def reason_for_trial(self) -> EndOfView:
+        if not self._tally.dispute:
+            return EndOfView("for the self-test", planned=True)
+        reason = f"a restored worker is in doubt, since {self._tally.dispute}"
+        self._term.port.warn(f"{reason}. The job replays from a checkpoint to settle it")
+        return EndOfView(reason)
+
+    @property
+    def _all_voted(self) -> bool:
+        voters = len(self._view.machines) - len(self._cover.following)
+        return len(self._tally.machines) == voters and not self._tally.unlisted
+
+    @property
+    def _has_state(self) -> bool:
+        start = self._term.history.start
+        return start is not None and not start.settings.stateless
+
+    def _leaves_one(self, end: EndOfView) -> bool:
+        """Whether a resize or a swap may leave one worker, whose last passes none could match."""
+        sizes = [each.workers for each in self._view.machines if each.id not in end.leaving]
+        if end.has_notice:
+            is_level = self._term.directive.step + 1 == self._term.history.cursor
+            return self._has_state and sizes == [1] and is_level and not self._cover.following
+        narrows = end.resize and self._term.wanted_machines == 1 and 1 in sizes
+        return self._has_state and (narrows or (bool(end.leaving) and sizes == [1]))
+
+    def _drops_keeper(self, end: EndOfView) -> bool:
+        """Whether a rank may go whose data has come to differ since the last search."""
+        term = self._term
+        shrinks = end.resize and term.wanted_machines < len(self._view.machines)
+        is_level = term.directive.step + 1 >= term.history.cursor and not self._cover.following
+        return (
+            (shrinks or end.has_notice)
+            and is_level
+            and bool(carried.keepers(term.history, term.roster.policy))
+        )
+
+    def _part(self, end: EndOfView) -> Matched | Compared | EndOfView:
+        """Call when the ranks have compared their states, without running the step."""
+        term, step, machines = self._term, self._tally.step, self._view.machines
+        is_matched = term.history.is_matched(step, self._tally.admitted_at.values())
+        if is_matched and term.history.matching.upto < step:
+            return Matched(step, state_check(self._tally, term.history))
+        state = state_check(self._tally, term.history)
+        if state and self._drops_keeper(end) and not self._has_recorded_parting:
+            self._has_recorded_parting = True
+            return Compared(step, state)
+        if not end.has_notice:
+            term.roster.replace_slow([x for x in machines if x.id in end.leaving], machines)
+        term.unbegun = step
+        return end
+
+    def _save_for_notice(self) -> None:
+        """A notice may not outlast the rest of a sharded step and then its checkpoint."""
+        term, step, schedule = self._term, self._term.directive.step, self._term.checkpoint_schedule
+        is_new = self._view.ahead < step == term.history.cursor and not self._tally.machines
+        is_free = schedule.step is None and not term.directive.save
+        if term.history.sharding and term.directive.action is Action.RUN and is_new and is_free:
+            schedule.begin(step, term.port.date(), essential=False)
+            term.tell_all(replace(term.directive, save=True, plan=schedule.plan))
+
+    def _saves_replay(self, step: int, date: float) -> bool:
+        """Whether a long replay is due for a checkpoint, from which a resume could go on."""
+        term, policy = self._term, self._term.roster.policy
+        is_usable = step <= term.history.checks.provable and policy.recover is not Recover.ORIGIN
+        is_usable &= step > self._view.ahead  # None can be made without the survivor.
+        is_free = policy.until is None and not term.stop_requested
+        is_long = abs(date - self._view.time) >= policy.checkpoint_every_s
+        is_due = is_usable and is_free and is_long and term.checkpoint_schedule.due(policy, date)
+        return is_due and may_save(term, step)
+
+    @property
+    def _may_admit(self) -> bool:
+        return self._agreement.complete and not self._admitting
+
+    def _admit(self) -> Entry | EndOfView | None:
+        """Lets the workers get the state, now that the members agree on their program.
+
+        If the ledger does not have that program yet, this first returns the entry that records it.
+        """
+        term, view = self._term, self._view
+        if start := self._agreement.to_record():
+            return start
+        if reason := reason_to_go_back(
+            term.history, view, term.roster.policy, term.member_heartbeats
+        ):
+            return EndOfView(reason, planned=True)
+        self._admitting = True
+        term.tell_all(replace(term.directive, admit=True))
+        return None
+
+    def _change_of_machines(self, step: int) -> EndOfView | None:
+        """Between two steps, a new view loses no work."""
+        term = self._term
+        if ends_unmatched(term.history):
+            return None  # A copy could not match the last pass, so all would be replayed again.
+        if self._has_leavers(step):
+            is_calm = term.checkpoint_schedule.step is None and not self._cover.owes_passes
+            is_calm |= term.roster.going.issubset(self._cover.following)
+            self._told_at, step_s = self._told_at or step, self._cover.lateness.usual_s
+            works_on = step_s > 0 and departures.works_on(term, step - self._told_at)
+            if is_calm and self._heirs_are_ready and not works_on:
+                return self._departure()
+            if not departures.can_wait(term, step_s):
+                return self._departure()
+        if self._resizing and (step == term.history.cursor or self._grows_in_replay):
+            return EndOfView(f"resizing to {term.wanted_machines} machines", resize=True)
+        if step == term.history.cursor and shards.should_move(term.history, self._view):
+            return EndOfView("to place the sharded state anew", planned=True)
+        if self._view.shards and self._view.behind and self._needs_all(step):
+            self._cover.need_all(step)
+            return EndOfView("the step needs every rank", planned=True)
+        if entering.is_due(term, self._view):
+            return EndOfView("new workers have called `join`", planned=True)
+        for follower in map(term.members.__getitem__, self._cover.following):
+            if term.roster.lost(follower):
+                return EndOfView(f"the machine at {follower.address} went silent")
+        is_free = step == term.history.cursor and not self._needs_all(step)
+        return self._swap() if is_free else None
+
+    @property
+    def _grows_in_replay(self) -> bool:
+        """Machines enter a sharded pool without holding it up, and its replay takes minutes."""
+        term, view, policy = self._term, self._view, self._term.roster.policy
+        is_plain = self._self_test_step is None and not (view.ahead or term.history.matching.owed)
+        goes_on = policy.until is None and not term.stop_requested and self._cover.is_allowed
+        grows = policy.pool and term.wanted_machines > len(view.machines)
+        return view.shards is not None and is_plain and goes_on and grows
+
+    def _has_leavers(self, step: int) -> bool:
+        term = self._term
+        ends = term.stop_requested or step in (term.history.limit, term.roster.policy.until)
+        return bool(term.roster.going) and not ends and self._parting is None
+
+    def _departure(self) -> EndOfView:
+        going = tuple(sorted(self._term.roster.going))
+        addresses = ", ".join(self._term.members[agent].address for agent in going[:3])
+        reason = f"{addresses}{' and others' * (len(going) > 3)} left with notice"
+        return EndOfView(reason, planned=True, leaving=going, has_notice=True)
+
+    def _review_notices(self) -> EndOfView | None:
+        """Ends the view within a step if its leavers have no state, or would not see its end."""
+        term, cover, step = self._term, self._cover, self._term.directive.step
+        departures.review(term)
+        going, elapsed_s = term.roster.going, term.port.now() - self._opened_at
+        is_overdue = self._all_voted and elapsed_s > term.roster.policy.deadline_s
+        if is_overdue and departures.calls_off_save(term):
+            return EndOfView("enough machines came before a save for a notice ended", planned=True)
+        if not self._has_leavers(step):
+            return None
+        self._heirs_are_ready = term.prepare_next_view(resize=False)
+        if going <= term.saved_for:
+            return self._departure()
+        is_late = departures.outlasts_notice(term, cover.lateness.usual_s, elapsed_s)
+        if self._all_voted or not is_late:
+            return None
+        may_cover = cover.is_on(step) and not cover.recalls(step) and cover.may_lose(going)
+        if may_cover and cover.covers_late and step > self._view.start and not term.directive.save:
+            reason = "the others cover for machines whose notice is short"
+            return EndOfView(reason, planned=True, late=tuple(sorted(going)))
+        return self._departure()
+
+    def _swap(self) -> EndOfView | None:
+        """Ends the view if spares should take the places of machines that stay slow."""
+        term = self._term
+        slow = term.pace.to_swap(term.port.now() - term.roster.policy.machine_timeout_s)
+        if not slow or term.roster.going or self._cover.following:  # A follower may owe passes.
+            return None
+        leaving = term.roster.replace_slow(slow, self._view.machines)
+        is_sure = leaving and term.pace.are_proven_slow(leaving)
+        if not (is_sure and term.prepare_next_view(resize=False)):
+            term.roster.keep_slow()
+            return None
+        term.pace.swapped(leaving)
+        addresses = ", ".join(machine.address for machine in leaving)
+        reason = f"a spare took over from {addresses}, which stayed slow"
+        return EndOfView(reason, leaving=tuple(machine.id for machine in leaving))
+
+    def _unproven_followers(self) -> list[int]:
+        heartbeats = map(self._term.roster.heartbeats.get, self._cover.following)
+        return [
+            each.machine.id
+            for each in heartbeats
+            if each and proofs.least_trust([each]) <= Trust.COMPUTE_UNTESTED
+        ]
+
+    def _needs_all(self, step: int) -> bool:
+        """Whether the step cannot pass while a rank is behind."""
+        term, history, policy = self._term, self._term.history, self._term.roster.policy
+        ends = term.stop_requested or (policy.until is not None and step + 1 >= policy.until)
+        is_plain = step != history.limit and step != self._self_test_step
+        is_plain &= not (history.audits.is_disputed and step == history.cursor)
+        is_plain &= not history.suspects.compares_states
+        return ends or not is_plain or history.skips(step) or policy.keeps(step)
+
+    def _open(self, step: int) -> Directive:
+        """Begins an attempt at the step, and returns the directive that must be announced next."""
+        term, until = self._term, self._term.roster.policy.until
+        self._stopping.open(step, checked=self._tally.checked)
+        if step == self._self_test_step and term.history.checks.saved:
+            self._save_for_self_test(step)
+        self._nears_stop = term.stop_requested or step + 1 == until
+        self._last_tally, self._tally = self._tally, Tally(self._view.number, step)
+        self._opened_serial, self._opened_at = term.directive.serial + 1, term.port.now()
+        self._marks = not self._view.shards and survivor.has_unmarked(term, self._cover.following)
+        self._counts = entering.counts(term, self._cover, self._view, step)
+        self._review, self._witness = CoverReview(term, self._cover), None
+        if self._cover.must_prove(step) if term.balances else self._untested:
+            working = [
+                x for x in term.member_heartbeats if x.machine.id not in self._cover.following
+            ]
+            best = self._counts and entering.best_witness(term, self._view, self._counts)
+            working.sort(key=lambda each: each.machine.id != best)
+            self._witness = proofs.witness(self._view, working)
+        # A witness that has not begun the step can hash slot 0 alone, which makes the proof short.
+        is_short = not term.balances and self._witness == 0 and term.unbegun == step
+        self._hashes, term.unbegun = is_short or bool(self._unproven_followers()), None
+        return self._directive_for(step)
+
+    def _save_for_self_test(self, step: int) -> None:
+        """The restarted worker needs its data back. An edit saves none before its first commit."""
+        term = self._term
+        if self._stopping.closes or step == term.history.limit:
+            self._self_test_step = None
+        elif term.history.is_unproven:
+            self._self_test_step = step + 1
+        else:
+            term.checkpoint_schedule.begin(step, term.port.date(), essential=True)
+
+    def _directive_for(self, step: int) -> Directive:
+        term, history, policy = self._term, self._term.history, self._term.roster.policy
+        if self._parting is not None:
+            action = Action.CLOSE
+        elif step == history.limit:
+            action = Action.FINISH if history.finished else Action.CLOSE
+        elif self._stopping.closes:
+            action = Action.CLOSE
+        else:
+            action = Action.SKIP if history.skips(step) else Action.RUN
+        ends_here = action in (Action.CLOSE, Action.FINISH) and self._stopping.saved is None
+        ends_here &= self._parting is None
+        self._stopping.is_brief = ends_here and departures.needs_one_checkpoint(term, step)
+        if (ends_here and not self._stopping.is_brief) or not history.begun:
+            term.checkpoint_schedule.insist(step, term.roster.heartbeats, term.port.date())
+        recorded, witnessed = term.recorded(step), proofs.needs_witness(history, self._view, step)
+        # A replay lets the program skip parts of a pass that has run before. It must not if that
+        # pass evaluated or left the loop, since later steps may depend on what it decided.
+        decisive = step + 1 in history.evaluations or step + 1 == history.left_at
+        decisive |= step + 1 == history.compared_at  # The ledger may lack that pass's metrics.
+        # But in `samestep replay` no pass is the job's own, and none may write over its files.
+        rerun = policy.replay_from is not None
+        ahead, matched = self._view.ahead, history.matching.upto
+        ended = min(history.checks.step, matched)  # All have ended the passes below.
+        if not (history.matching.owed or term.balances):
+            ended = max(ended, ahead - 1)
+        if history.suspects.compares_states:  # The program is to do all that it did then.
+            ended = min(ended, history.suspects.sound_at or 0)
+        cover, routing = self._cover, term.routing_choice.routing
+        slots = recorded.slots if recorded else history.slots
+        term.pace.fit_slots(slots, term.routing_choice.sides)
+        is_busy = bool(self._counts) or self._witness is not None
+        return Directive(
+            term.directive.term,
+            0,
+            self._view.number,
+            step,
+            action,
+            slots=slots,
+            replayed=step < history.cursor,
+            admit=self._admitting,
+            save=term.checkpoint_schedule.step == step >= ahead,
+            plan=term.checkpoint_schedule.plan,
+            routing=replace(routing, trial=None) if cover.following else routing,
+            check=policy.keeps(step)
+            or self._nears_stop
+            or self._marks
+            or history.suspects.compares_states
+            or step in history.marked
+            or action is Action.CLOSE
+            or matched < ahead <= step
+            or (step == self._self_test_step and (not term.balances or may_leave_one(self._view)))
+            or term.recorded_state(step) is not None
+            or (term.checkpoint_schedule.needs_check(step) and not cover.owes_passes)
+            or (term.balances and cover.must_check(step)),
+            pass_done=rerun or (step < ended and not decisive),
+            last=step == history.limit,
+            needs_witness=witnessed,
+            witness=self._witness if witnessed else None,
+            counts=(self._counts or term.pace.counts) if term.balances and step >= ahead else None,
+            following=cover.following,
+            loads=term.pace.loads if cover.following else b"",
+            covers=cover.is_on(step) and self._view.source is StateSource.LIVE,
+            lingers=cover.lingers(step),
+            keep_from=cover.keep_from,
+            all_keep_from=cover.all_keep_from,
+            hashes=self._hashes,
+            self_test=step == self._self_test_step,
+            past=replace(history.past, ends_on_older=carried.ends_on_older(history, policy)),
+            step_s=history.step_s,
+            gaps=history.suspects.gaps if step == history.cursor else (),
+            piece_gaps=history.suspects.piece_gaps if step == history.cursor else (),
+            all_try=history.suspects.doubts_holder,
+            written=history.written,
+            reading=history.reading,
+            held_back=cover.held_back,
+            voids=history.audits.voids,
+            audit=self._audits.order(step, is_busy=is_busy) if action is Action.RUN else None,
+            may_save=policy.keeps(step)
+            or step in history.retention.kept
+            or step == history.old_end,
+        )
+
+    def _learn_from_step(self) -> None:
+        term, tally, now = self._term, self._tally, self._term.port.now()
+        term.deadlines.passed(term.directive.step, now - self._opened_at, term.roster.policy)
+        term.roster.step_passed(self._cover.contributors, replay=term.directive.replayed)
+        if term.directive.action is Action.RUN and term.directive.step >= self._view.ahead:
+            self._untested = False
+            if term.directive.witness is not None or term.directive.check:
+                self._cover.proved((term.directive.term, term.directive.serial + 1))
+            term.pace.learn(
+                {} if self._counts else tally.busy_s,
+                now - self._opened_at,
+                _exchange_s(tally),
+                now,
+                slots=term.directive.slots,
+                balance=term.balances,
+                sides=term.routing_choice.sides,
+            )
+            if not term.directive.following:
+                term.routing_choice.learn(tally, now - self._opened_at)
+
+
+def _exchange_s(tally: Tally) -> float:
+    """How long the reductions took on the last machine to begin them, compute or no compute."""
+    spans = [max(times.values()) - times[place] for place, times in tally.arrivals.items()]
+    return max(min(spans, default=0.0), (tally.timing or Timing()).reduce_us / 1e6)
