@@ -120,9 +120,7 @@ class Policy(Record, frozen=True):
     # It is off because it needs fixed slots and a shared folder, and waits without limit for
     # machines. Use it for preemptible ones. See journal/pool.md.
     pool: bool = False
-    audit: float | None = (
-        None  # The share of slots to repeat. See `leader.integrity.audits`.
-    )
+    audit: float | None = None  # The share of slots to repeat. See `leader.integrity.audits`.
     # What the program that committed the steps has rebuilt for `until`, as `StateCheck.whole`.
     until_state: int | None = None
 
