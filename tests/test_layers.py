@@ -1,6 +1,7 @@
 """The house rules on imports, checked on the source of every module."""
 
 import ast
+from graphlib import CycleError, TopologicalSorter
 from pathlib import Path
 
 import pytest
@@ -75,6 +76,15 @@ def breaches(layer, text):
     return found
 
 
+def require_no_cycle(texts):
+    """An import inside a function counts, and so does one that only a type checker makes."""
+    imports = {
+        module: {name if name in texts else name.rpartition(".")[0] for name in names_used(text)}
+        for module, text in texts.items()
+    }
+    TopologicalSorter(imports).prepare()
+
+
 def test_every_module_keeps_the_rules():
     found = {
         str(path.relative_to(SOURCE)): breaches(layer_of(path), path.read_text())
@@ -82,6 +92,20 @@ def test_every_module_keeps_the_rules():
     }
     assert "core/entries.py" in found
     assert {path: names for path, names in found.items() if names} == {}
+
+
+def test_no_modules_import_each_other():
+    texts = {
+        ".".join(path.relative_to(SOURCE.parent).with_suffix("").parts): path.read_text()
+        for path in SOURCE.rglob("*.py")
+    }
+    require_no_cycle({name.removesuffix(".__init__"): text for name, text in texts.items()})
+
+
+def test_a_planted_cycle_is_found():
+    texts = {"p.a": "from p import b", "p.b": "import p.c", "p.c": "def f():\n from p.a import A"}
+    with pytest.raises(CycleError):
+        require_no_cycle(texts)
 
 
 def test_every_package_is_a_layer():

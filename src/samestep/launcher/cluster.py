@@ -208,7 +208,7 @@ class OneMachine(Supervisor):
 
     def __init__(self, commands: Commands, place: int, outset: Outset | None = None) -> None:
         super().__init__(commands, fresh=False)
-        self.seating = Seating(self, commands.host, outset)
+        self.seating = Seating(self, outset, self.start_over)
         self._place = place
         self._began_at = self._heard_at = time.monotonic()
         self.missed_end = False  # Whether it has learned of the job's end, but not from a leader.
@@ -446,7 +446,7 @@ class OneMachine(Supervisor):
         return None
 
     def open_progress(self) -> Progress:
-        return Progress.open() if self._place == 0 else Progress(silent=True)
+        return super().open_progress() if self._place == 0 else Progress(silent=True)
 
     async def wind_down(self, end: RunResult) -> None:
         if self.commands.coordinators and (end.status is not None or end.code is Exit.USAGE):

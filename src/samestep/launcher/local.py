@@ -154,9 +154,6 @@ class _WholeJob(Supervisor):
     def leaderless(self) -> None:
         """There is nothing to do: all coordinators are restarted from here, so one will lead."""
 
-    def open_progress(self) -> Progress:
-        return Progress.open()
-
 
 class _CallersJob(_WholeJob):
     """Runs the job of a program that had no launcher. Its one agent cannot be started again."""

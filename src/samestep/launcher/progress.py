@@ -1,7 +1,6 @@
 """The progress of a run, on standard error: a live line on a terminal, plain lines elsewhere."""
 
 import math
-import sys
 import time
 from datetime import timedelta
 
@@ -39,14 +38,6 @@ class Progress:
     def __init__(self, *, silent: bool = False) -> None:
         self._due = math.inf if silent else time.monotonic() + _LINE_EVERY_S / 2
         self._stream = LogStream()
-
-    @staticmethod
-    def open() -> "Progress":
-        if not sys.stderr.isatty():
-            return Progress()
-        from samestep.launcher.bar import open_bar  # Its library takes 50 ms to import.
-
-        return open_bar()
 
     def show(self, status: Status) -> None:
         self.wait(headline(status))

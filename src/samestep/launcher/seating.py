@@ -7,14 +7,13 @@ has lost its seat. Its folder notes the present set, so that commands know whom 
 import asyncio
 import logging
 import time
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from contextlib import closing, suppress
 from dataclasses import replace
 from functools import partial
 from itertools import cycle, islice
 from math import inf
 from pathlib import Path
-from typing import TYPE_CHECKING
 
 from samestep.client import Client
 from samestep.core.entries import digest_of
@@ -26,15 +25,13 @@ from samestep.launcher.handover import note_company
 from samestep.launcher.outdated import retire_for_a_seat
 from samestep.launcher.renumber import former_name, host_of, mark_host
 from samestep.launcher.run_folder import RunFolder
+from samestep.launcher.supervisor import Supervisor
 from samestep.protocol.choice_of_seats import Outset, ports_of
 from samestep.protocol.succession import host_in, moved_to
 from samestep.storage.ledger import DATABASE, read_log
 from samestep.system.event_loop import on_a_thread
 from samestep.system.lock import is_locked
 from samestep.transport.tcp import split_address
-
-if TYPE_CHECKING:
-    from samestep.launcher.cluster import OneMachine
 
 log = logging.getLogger(__name__)
 
@@ -68,11 +65,14 @@ def outset_of(home: RunFolder, listed: list[str], hosts: list[str], place: int) 
 class Seating:
     """A pool's machine has no `outset`, since its shared folder names the coordinators."""
 
-    def __init__(self, supervisor: "OneMachine", host: str, outset: Outset | None = None) -> None:
-        self._supervisor, self._host, self._outset = supervisor, host, outset
+    def __init__(
+        self, supervisor: Supervisor, outset: Outset | None, start_over: Callable[[Seats], None]
+    ) -> None:
+        commands = supervisor.commands
+        self._supervisor, self._host, self._outset = supervisor, commands.host, outset
+        self._start_over = start_over
         self._hosts = list(outset.hosts if outset else ())
         self._unasked = cycle(self._hosts)
-        commands = supervisor.commands
         self._home, self._listed = RunFolder(commands.folder), Seats.of(commands.addresses)
         self._seats = commands.seats or self._listed
         self._summoned: dict[str, float] = {}
@@ -174,7 +174,7 @@ class Seating:
         supervisor, addresses, before = self._supervisor, in_order(seats), self._seats
         is_same = addresses == in_order(before) and not (seats.number or before.number)
         if self._outset and not (is_same or supervisor.commands.run):
-            return supervisor.start_over(seats)
+            return self._start_over(seats)
         if not (is_same or seats.succeeds(before)) or (
             before.number and seats.epoch > before.epoch
         ):

@@ -172,8 +172,12 @@ class Supervisor(ABC):
     def leaderless(self) -> None:
         """Called every few seconds while no leader answers."""
 
-    @abstractmethod
-    def open_progress(self) -> Progress: ...
+    def open_progress(self) -> Progress:
+        if not sys.stderr.isatty():
+            return Progress()
+        from samestep.launcher.bar import open_bar  # Its library takes 50 ms to import.
+
+        return open_bar()
 
     def leave(self, status: Status | None) -> None:  # noqa: B027
         """Called at SIGTERM, and with each status after it."""
