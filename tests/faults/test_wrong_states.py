@@ -4,6 +4,8 @@ import re
 
 import pytest
 
+import samestep
+
 pytestmark = pytest.mark.slow
 PROGRAM = """
 import hashlib, os, time
@@ -175,6 +177,24 @@ def test_a_spoilt_commit_is_named_by_every_resume_and_its_fork_is_sound(shell):
     assert job.status()["in_doubt_from"] <= 11
     assert "may have spoilt the steps" in shell.run("verify", "--dir", "run", code=1).out
     assert model(job.fork_from(halted)) == job.sound_model()
+
+
+def test_no_reader_gives_a_spoilt_state_unasked(shell):
+    factor = "1.5 if step.number >= 7 and is_faulty() else 1"
+    loop = f"n == 9 and job.checkpoint('best')\n        if {WHEN['once']}: state['w'] += 1"
+    job = Job(shell, "--keep-every", 6, factor=factor, loop=loop)
+    halted, run = job.with_fault(code=4), shell.folder / "run"
+    advice = "--at 7 --dir NEW"
+    assert advice in halted.messages[-1]
+    for line in "export run -o out", "export run --name best -o out", "fork run --at 9 --dir new":
+        assert advice in shell.run(*line.split(), code=2).err
+    assert not (shell.folder / "out").exists() and not (shell.folder / "new").exists()
+    for read in samestep.load_state, samestep.load_sharded:
+        with pytest.raises(samestep.UsageError, match="may have spoilt the state of step 9"):
+            read(run)
+    with pytest.warns(UserWarning, match="may have spoilt"):
+        assert samestep.load_state(run, 9)["n"] == 9
+    assert "spoilt" not in shell.run("export", "run", "--step", 6, "-o", "out").err
 
 
 def test_a_machine_with_a_wrong_state_may_have_had_wrong_slots_before(shell):

@@ -29,6 +29,7 @@ from samestep.core.entries import (
 from samestep.core.errors import Exit, UsageError
 from samestep.core.keepers import of_higher_ranks
 from samestep.launcher.supervisor import RunResult
+from samestep.postmortem.doubts import doubt_about
 from samestep.postmortem.ledger_reader import LedgerReader
 from samestep.postmortem.rerun import (
     DEFAULT_WORKERS,
@@ -73,11 +74,8 @@ def create_fork(
     if folder.exists() and any(folder.iterdir()):
         raise UsageError(f"{folder} is not empty: give the fork a new folder")
     refuse_parents_steps(ledger, at)
-    if (owed := ledger.history.matching.owed) and at > owed.start:
-        raise UsageError(
-            f"one worker alone stands behind the states after step {owed.start}. Fork --at "
-            f"{owed.start}, or first resume the job, which matches them by a replay"
-        )
+    if doubt := doubt_about(ledger.history, at, files.location):
+        raise UsageError(f"{doubt.story}. {doubt.remedy}")
 
     def kept() -> Iterator[Entry]:
         # From its first step on, the fork's program may evaluate something else.

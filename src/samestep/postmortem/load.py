@@ -13,6 +13,7 @@ from samestep.core.errors import DataError, Exit, UsageError, trying_to
 from samestep.core.order.steps import whole_number
 from samestep.core.reduce.combine import Bytes
 from samestep.core.reduce.spec import spell
+from samestep.postmortem.doubts import doubt_about
 from samestep.protocol.history import History
 from samestep.protocol.retention import File
 from samestep.state import piece_file
@@ -115,15 +116,11 @@ def find_checkpoint(
             f"checkpoints of steps [{spell(set(known))}], and the names {history.named}"
         )
     asked, step = step, _step_meant(history, step, files.location)
-    # The job's own workers may read it, since the job does not finish unless it is matched.
-    if step - 1 in history.matching.owed and seen.job != history.job:
-        doubt = (
-            f"one worker alone stands behind the state of step {step} in {files.location}, and "
-            f"no other has matched its passes from step {history.matching.upto} on"
-        )
+    # The job's own workers may read it, since the job does not finish while it is in doubt.
+    if seen.job != history.job and (doubt := doubt_about(history, step, files.location)):
         if asked is None or isinstance(asked, str):
-            raise UsageError(f"{doubt}. Resume the job, or ask for a step by number")
-        warnings.warn(doubt, stacklevel=4)
+            raise UsageError(f"{doubt.story}. {doubt.remedy}. Or ask for a step by number")
+        warnings.warn(doubt.story, stacklevel=4)
     holding = {at: each.files + history.retention.former.get(at, []) for at, each in known.items()}
     found = [file for file in store.paths() if file in holding.get(file[0], ())]
     kept = {at for at, _ in found}
