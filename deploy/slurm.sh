@@ -63,7 +63,7 @@ outlasts() {
 is_stranded() {
     local status nodes
     if status=$(timeout 15 samestep status --dir "$local_dir" --timeout 5 --json 2>/dev/null); then
-        [[ $status =~ ^[^,]*,\"waiting_for\":\"([0-9]+\ more\ of|more\ machines) ]]
+        [[ $status == *'"shortage":"lacks_'* ]]
     else
         nodes=$(squeue -h -j "$id" -o %D) || true
         [[ $nodes =~ ^[0-9]+$ ]] && ((nodes < ${SLURM_JOB_NUM_NODES:-0}))

@@ -7,9 +7,9 @@ from msgspec.structs import replace
 
 from samestep.core.entries import (
     Audited,
-    Cause,
     Commit,
     Doubt,
+    Grounds,
     Machine,
     Opinion,
     StateSource,
@@ -132,8 +132,8 @@ def test_a_machine_that_returns_after_its_place_was_filled_keeps_its_steps_in_do
 def test_only_false_alarms_are_rationed(digest, checked):
     record, steps = AuditRecord(), []
     for step in range(1100):
-        if record.may_raise(Cause.NOT_FINITE):
+        if record.may_raise(Grounds.NOT_FINITE):
             steps.append(step)
-            record.apply(Doubt(step, Cause.NOT_FINITE, digest, 0.0))
+            record.apply(Doubt(step, Grounds.NOT_FINITE, digest, 0.0))
         record.apply(commit(step))
-    assert steps == checked and record.may_raise(Cause.SPIKE)
+    assert steps == checked and record.may_raise(Grounds.SPIKE)

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from samestep.core.entries import Cause, Commit, Doubt, Finding, View
+from samestep.core.entries import Commit, Doubt, Finding, Grounds, View
 from samestep.postmortem.ledger_reader import LedgerReader
 
 pytestmark = pytest.mark.slow
@@ -71,7 +71,7 @@ def test_one_wrong_slot_is_outvoted_and_never_committed(shell, kind):
     wrong = "LAST_BIT" if kind != "plain" else "1.001"
     fault = f"--factor={wrong} if machine == 1 and step == 5 and once() else 1"
     run = Run(shell, kind, fault, options=ALL)
-    assert run.blamed == [(5, 1)] and run.doubts == [(5, Cause.DISPUTE)]
+    assert run.blamed == [(5, 1)] and run.doubts == [(5, Grounds.DISPUTE)]
     assert run.passed[5] == (3, 3) and sum(run.passed[13]) == 6  # The review leaves it out.
     assert run.results == unaudited(shell, kind)
 
@@ -169,10 +169,10 @@ def test_by_default_no_call_is_repeated_where_ranks_keep_their_slots(shell, kind
 @pytest.mark.parametrize(
     ("arguments", "wrong", "cause"),
     [
-        (("plain",), "1e6", Cause.SPIKE),
-        (("plain", "--length=1000000"), "np.nan", Cause.NOT_FINITE),
-        (("sharded", "--length=1000000"), "1e6", Cause.SPIKE),
-        (("torch",), "1e6", Cause.SPIKE),
+        (("plain",), "1e6", Grounds.SPIKE),
+        (("plain", "--length=1000000"), "np.nan", Grounds.NOT_FINITE),
+        (("sharded", "--length=1000000"), "1e6", Grounds.SPIKE),
+        (("torch",), "1e6", Grounds.SPIKE),
     ],
 )
 def test_one_large_error_is_kept_out_though_no_slot_was_sampled(shell, arguments, wrong, cause):
@@ -186,7 +186,7 @@ def test_one_large_error_is_kept_out_though_no_slot_was_sampled(shell, arguments
 def test_real_spikes_and_flagged_steps_go_through(shell):
     odd = "--factor={9: 1e6, 10: np.nan, 11: np.inf}.get(step, 1)", "--flags=(step, slot) == (3, 4)"
     run = Run(shell, "plain", *odd, options=("--audit", 0.01))
-    causes = Cause.FLAG, Cause.SPIKE, Cause.NOT_FINITE, Cause.NOT_FINITE
+    causes = Grounds.FLAG, Grounds.SPIKE, Grounds.NOT_FINITE, Grounds.NOT_FINITE
     assert run.doubts == list(zip([3, 9, 10, 11], causes, strict=True))
     assert run.passed == dict.fromkeys([3, 9, 10, 11], (2, 2, 2)) and "otherwise" not in run.err
     assert run.results == unaudited(shell, "plain", *odd)
@@ -195,7 +195,7 @@ def test_real_spikes_and_flagged_steps_go_through(shell):
 def test_a_scaler_that_keeps_overflowing_has_few_steps_checked(shell):
     pytest.importorskip("torch")
     run = Run(shell, "scaler", "--steps=40", options=("--audit", 0.01))
-    assert run.doubts == [(step, Cause.NOT_FINITE) for step in range(3)]
+    assert run.doubts == [(step, Grounds.NOT_FINITE) for step in range(3)]
 
 
 def test_two_machines_that_differ_stop_the_job(shell):

@@ -24,14 +24,11 @@ from samestep.agent.network import TcpNetwork
 from samestep.agent.workers import WorkerProcesses
 from samestep.core.entries import Machine, Policy
 from samestep.core.errors import (
-    DEPARTURE,
-    DISMISSAL,
     DISMISSED,
     DRAINED,
-    NO_OPEN_RUN,
     NOTICE_S,
-    TURNED_AWAY,
     UNWELCOME,
+    Cause,
     Exit,
     without_traceback,
 )
@@ -194,14 +191,14 @@ class Agent:
                 member.tick()
                 self.workers.tend()
             exit_order = self._exit_order.result()
-            if is_drained := exit_order.reason == DEPARTURE and member.heartbeats.is_drained:
+            if is_drained := exit_order.cause is Cause.DEPARTURE and member.heartbeats.is_drained:
                 exit_order = replace(exit_order, code=Exit.FINISHED)
             failed = exit_order.code not in (Exit.FINISHED, Exit.STOPPED, Exit.INTERRUPTED)
             # With `quiet_end`, the launcher prints the reason that the ledger gives. The ledger
             # knows nothing of an agent that was turned away, so that agent prints its own.
             is_foreign = exit_order.code is Exit.USAGE and self.disk.job and not self.disk.admitted
             turned_away = is_foreign or exit_order == member.heartbeats.run.failure
-            is_news = turned_away or exit_order.reason.startswith((NO_OPEN_RUN, TURNED_AWAY))
+            is_news = turned_away or exit_order.cause in (Cause.NO_OPEN_RUN, Cause.TURNED_AWAY)
             level = logging.ERROR if is_news or (failed and not quiet_end) else logging.INFO
             log.log(level, "%s", without_traceback(exit_order.reason))
         finally:
@@ -212,15 +209,15 @@ class Agent:
             await self._close_disk(exit_order)
         if self.disk.copying and exit_order.code in (Exit.FINISHED, Exit.STOPPED):
             return Exit.FAILED
-        if run_number and exit_order.reason.startswith(TURNED_AWAY):
+        if run_number and exit_order.cause is Cause.TURNED_AWAY:
             return UNWELCOME
         if run_number and is_drained:
             return DRAINED
-        return DISMISSED if run_number and exit_order.reason == DISMISSAL else exit_order.code
+        return DISMISSED if run_number and exit_order.cause is Cause.DISMISSAL else exit_order.code
 
     def _settle_former_files(self, exit_order: ExitOrder) -> None:
         """A job that has gone on without this machine may have written them anew."""
-        goes_on = exit_order.reason.startswith((TURNED_AWAY, DEPARTURE))
+        goes_on = exit_order.cause in (Cause.TURNED_AWAY, Cause.DEPARTURE)
         goes_on |= exit_order.code in (Exit.FINISHED, Exit.UNAVAILABLE)
         if goes_on or self._member.heartbeats.enlisted:
             self._former.clear()

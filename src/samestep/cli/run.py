@@ -8,12 +8,11 @@ from typing import Annotated
 from typer import Option
 
 from samestep.cli.agent_options import takes_agent_options
-from samestep.core.errors import Exit, SamestepError
+from samestep.core.errors import Cause, Exit, SamestepError
 from samestep.launcher.last_word import tell_caller
 from samestep.launcher.local import run_job
 from samestep.launcher.options import MAX_LOCAL_MACHINES, AgentOptions
 from samestep.launcher.supervisor import RunResult
-from samestep.protocol.leader.steps.stopping import UNRECORDED
 from samestep.storage.run_files import RunFiles
 
 
@@ -48,7 +47,7 @@ def vouching_for_until(
 ) -> RunResult:
     """If only the job's earlier program can show the state of `--until`, has it do so."""
     end = run_with(options)
-    if end.reason.startswith(UNRECORDED) and (state := _until_state(options, folder)):
+    if end.cause is Cause.UNRECORDED and (state := _until_state(options, folder)):
         return run_with(replace(options, until_state=state))
     return end
 

@@ -52,7 +52,6 @@ from samestep.core.messages.evaluation import Ask
 from samestep.core.messages.seats import Evidence, Offer, ReplaceRequest
 from samestep.core.messages.status import (
     AT_THE_END,
-    SPENT,
     CoordinatorStatus,
     FarStop,
     Knock,
@@ -444,7 +443,9 @@ class Coordinator:
 
     async def _halt_if_shared(self, copy: SharedHistory, halt: Halt) -> None:
         if objection := await copy.objection(halt):
-            halt = replace(halt, code=objection.code, reason=objection.reason)
+            halt = replace(
+                halt, code=objection.code, reason=objection.reason, cause=objection.cause
+            )
         by_command = bool(self._leader and self._leader.stops_by_command)  # It may be news.
         halt = replace(halt, time=self.date(), by_command=by_command)
         self.replica.append([entries.encode(halt)])
@@ -641,10 +642,10 @@ class Coordinator:
     def _put_off(self, link: Link, request: StatusRequest) -> None:
         """Answers a launch that is to learn nothing of this job, not even where its seats are."""
         other = None if self._is_of_next_launch(request) else self._launches.own
-        why = "it is another job's" if other else SPENT
+        why = "it is another job's" if other else "its run has ended"
         own = CoordinatorStatus(self._address, os.getpid(), waiting_for=why)
         seats, leads = Seats.of(self.replica.seats.first), bool(other and self._leader)
-        link.send(Presence(request.serial, own, seats, leads, other_job=other))
+        link.send(Presence(request.serial, own, seats, leads, other_job=other, is_spent=not other))
 
     def _is_of_next_launch(self, request: StatusRequest) -> bool:
         return self._is_spent and request.new_host not in ("", host_in(self._address))

@@ -97,7 +97,7 @@ def live(leader: Leader, *, with_workers: bool) -> Status:
     machines = history.view.machines if history.view and not history.halt else ()
     status.wanted_machines = leader.term.wanted_machines
     if history.runs.is_open:
-        status.waiting_for = leader.waiting_for
+        status.waiting_for, status.shortage = leader.waiting_for, leader.shortage
         status.run_s = history.runs.time_use.spent_s(leader.term.port.date())
         status.turned_away = list(leader.newcomers.recent)
         status.unsaved = leader.term.checkpoint_schedule.trouble
@@ -156,7 +156,7 @@ def _steps_per_s(history: History) -> float | None:
 
 def _halt_info(halt: Halt) -> HaltInfo:
     agents = tuple(map(_hex, halt.agents))
-    return HaltInfo(halt.code, halt.reason, halt.time, agents, halt.by_command)
+    return HaltInfo(halt.code, halt.reason, halt.time, agents, halt.by_command, halt.cause)
 
 
 def _hex(value: int) -> str:

@@ -9,8 +9,9 @@ from enum import IntEnum, StrEnum
 import msgspec
 from xxhash import xxh3_64_intdigest
 
-from samestep.core.errors import DataError, Exit
+from samestep.core.errors import Cause, DataError, Exit
 from samestep.core.launches import Launch
+from samestep.core.old_halts import cause_of_old_halt
 
 MAX_SHORT_DIGESTS = 256
 MAX_SCALARS = 16
@@ -374,6 +375,11 @@ class Halt(Record, frozen=True, tag=6):
     time: float
     by_command: bool = False  # Whether `samestep stop` had asked for it, and not signals alone.
     acquits: bool = False  # See `leader.integrity.suspects.Acquittal`.
+    cause: Cause = Cause.OTHER
+
+    def __post_init__(self) -> None:
+        if self.cause is Cause.OTHER:
+            msgspec.structs.force_setattr(self, "cause", cause_of_old_halt(self.reason))
 
 
 class Resize(Record, frozen=True, tag=7):
@@ -482,7 +488,7 @@ class Opinion(Record, frozen=True):
     stages: dict[int, int]
 
 
-class Cause(StrEnum):
+class Grounds(StrEnum):
     NOT_FINITE = "a sum was not finite"
     SPIKE = "its sums were far above recent ones"
     FLAG = "the program asked for that"
@@ -493,7 +499,7 @@ class Doubt(Record, frozen=True, tag=24):
     """The step's results are thrown away, and its retry is audited whole."""
 
     step: int
-    cause: Cause
+    cause: Grounds
     digest: int | None  # Of those results, as in `Commit`.
     time: float
     opinions: tuple[tuple[Machine, Opinion], ...] = ()  # On the slots of a dispute.

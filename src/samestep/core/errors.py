@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager
-from enum import IntEnum
+from enum import IntEnum, StrEnum, auto
 
 
 class SamestepError(Exception):
@@ -38,11 +38,38 @@ class Exit(IntEnum):
     INTERRUPTED = 130
 
 
+class Cause(StrEnum):
+    """Why a job halts or waits, or a machine leaves. Code branches on this, and never on the words.
+
+    The ledger stores these names and `status --json` prints them, so never rename one.
+    """
+
+    OTHER = auto()
+    FINISHED = auto()  # There is no more to say than that.
+    KILLS = auto()  # A worker keeps being killed, as when memory runs out.
+    STATES_DIFFER = auto()  # Two ranks' states do, or two copies of a piece.
+    OTHER_STATE = auto()  # A replay has rebuilt another state than the job had.
+    UNRECORDED = auto()  # Nothing can vouch for the state that a changed program rebuilds.
+    NEEDS_FORK = auto()  # Committed steps may be wrong, and the reason names a fork before them.
+    SPOILT = auto()  # A review has shown that one is wrong. Only such a fork gets past that.
+
+    # The job goes on without this machine or this launcher, or has ended before it came.
+    DEPARTURE = auto()
+    DISMISSAL = auto()
+    TURNED_AWAY = auto()
+    OTHER_SEATS = auto()
+    NO_OPEN_RUN = auto()
+
+    # The job waits for machines.
+    LACKS_MACHINES = auto()  # It has fewer than its least.
+    LACKS_MEMORY = auto()  # It has its least, and the sharded state does not fit on them.
+    LACKS_KEEPER = auto()  # It has its least, and would lose a higher rank's own data.
+
+
 NO_OPEN_RUN = "no run is open, so give `samestep resume` before starting agents. The last ended: "
 NOTICE_S = 30.0  # How long a machine is taken to have left after SIGTERM.
 DEPARTURE = "this machine has left the job, as it was asked to"
 TURNED_AWAY = "the job has turned this machine away, and goes on without it: "
-SHORT_OF_MEMORY = "The machine may have too little memory."
 UNWELCOME = 81  # A launcher's agent then exits with this, since the job has not ended with 2.
 DISMISSAL = "the job was resized, and this machine left it"
 DISMISSED = 80

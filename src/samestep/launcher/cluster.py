@@ -20,13 +20,14 @@ from samestep.core.errors import (
     DEPARTURE,
     DISMISSAL,
     NOTICE_S,
+    Cause,
     DataError,
     Exit,
     UsageError,
     trying_to,
 )
 from samestep.core.launches import Launch
-from samestep.core.messages.status import SPENT, Status
+from samestep.core.messages.status import Status
 from samestep.core.os_text import storable
 from samestep.core.seats import Seats
 from samestep.launcher import other_job
@@ -73,7 +74,10 @@ _PING_S = 5.0  # Between two questions of a host with no coordinator, to see if 
 _LAST_LOOK_S = 1.0  # For other seats, before a start is refused.
 _LATE_TIMEOUTS = 6  # For so long a host that has just missed a halt waits for a next launch.
 _COMPARISON_S = 30.0  # A coordinator that takes longer is copying the ledger, or has a bad disk.
-_OTHER_SEATS = RunResult(Exit.UNAVAILABLE, "the job has other coordinators")
+_DISMISSED = RunResult(Exit.FINISHED, DISMISSAL, cause=Cause.DISMISSAL)
+_OTHER_SEATS = RunResult(
+    Exit.UNAVAILABLE, "the job has other coordinators", cause=Cause.OTHER_SEATS
+)
 
 
 def run_one_machine(
@@ -129,7 +133,7 @@ def run_one_machine(
         )
         supervisor.seating.attends = attends = attends or bool(places)
         end = _serve(supervisor, home, names)
-        if end.reason != _OTHER_SEATS.reason:
+        if end.cause is not Cause.OTHER_SEATS:
             return end
         stop_at_sigterm()
         seats = supervisor.next_seats
@@ -331,7 +335,8 @@ class OneMachine(Supervisor):
         if not self._has_started:
             self.start_agent(self._place)
         elif not self.agents and not self.commands.coordinators:
-            self.finish(RunResult(Exit.FINISHED, DEPARTURE if self.is_going else DISMISSAL))
+            drained = RunResult(Exit.FINISHED, DEPARTURE, cause=Cause.DEPARTURE)
+            self.finish(drained if self.is_going else _DISMISSED)
 
     def leave(self, status: Status | None) -> None:
         """The leader decides when the agent goes. A seat that none takes serves out the notice."""
@@ -348,7 +353,7 @@ class OneMachine(Supervisor):
         else:  # A job that turns out to lack machines is to stop.
             may_go = is_over or status.state != "waiting" or bool(self.commands.options.pool)
         if may_go:
-            self.finish(RunResult(Exit.STOPPED, DEPARTURE))
+            self.finish(RunResult(Exit.STOPPED, DEPARTURE, cause=Cause.DEPARTURE))
 
     def restart(self, service: Service, code: int) -> None:
         if not service.is_drained:
@@ -383,7 +388,7 @@ class OneMachine(Supervisor):
         words = self.client.words.values()
         # Its own coordinator counts, since the next run may need that seat.
         self._heard_at = time.monotonic() if words else self._heard_at
-        if any(word.coordinator.waiting_for == SPENT for word in words):
+        if any(word.is_spent for word in words):
             if not self._has_started:
                 self._come_early()
         elif why := other_job.by_coordinators(words, self.commands, has_joined=self._has_started):
@@ -391,7 +396,7 @@ class OneMachine(Supervisor):
         for agent in self.agents.values():
             if agent.is_dismissed:
                 if not self.commands.coordinators:
-                    self.finish(RunResult(Exit.FINISHED, DISMISSAL))
+                    self.finish(_DISMISSED)
             elif agent.unexplained in list(Exit):  # A coordinator has told it how the job ended.
                 is_stop = agent.unexplained == Exit.STOPPED and not self.stopping  # Not its own.
                 self.missed_end = is_stop or agent.unexplained == Exit.FINISHED
@@ -415,7 +420,7 @@ class OneMachine(Supervisor):
                 and (self._has_started or self._just_missed(halt))
             ):
                 self.missed_end = True
-                self.finish(RunResult(halt.code, halt.reason))
+                self.finish(RunResult(halt.code, halt.reason, cause=halt.cause))
             self._shared_halt = halt
         # All hosts may be waiting for a leader, so a large job's look less often.
         is_due = time.monotonic() > self._looked_at + max(_LOOK_S, self.commands.machines / 2)
@@ -454,7 +459,7 @@ class OneMachine(Supervisor):
             # job ended.
             await asyncio.sleep(3 * _POLL_S)
         # One that has missed the halt would wait for agents whose links have only fallen silent.
-        is_cut_off = self.missed_end or end.code is Exit.UNAVAILABLE or end.reason == DEPARTURE
+        is_cut_off = self.missed_end or end.code is Exit.UNAVAILABLE or end.cause is Cause.DEPARTURE
         # And one that is refused would wait for the other job's.
         for service in self._coordinators if is_cut_off or self._is_refused else ():
             service.signal(signal.SIGINT)

@@ -12,8 +12,8 @@ from dataclasses import replace
 from itertools import chain, count
 from pathlib import Path
 
-from samestep.core.errors import UNWELCOME, Exit, UsageError
-from samestep.core.messages.status import TOO_FEW, Status
+from samestep.core.errors import UNWELCOME, Cause, Exit, UsageError
+from samestep.core.messages.status import Status
 from samestep.launcher.commands import Commands
 from samestep.launcher.handover import forget_company, heritages_for_run, refuse_ledgers_left_behind
 from samestep.launcher.logs import log_as
@@ -141,7 +141,8 @@ class _WholeJob(Supervisor):
             self._size, self._lost, self._dropped = machines, 0, None
         if self._dropped:
             status = self.client.report.status
-            if TOO_FEW in status.waiting_for and len(status.agents) >= len(self.agents):
+            is_too_small = status.shortage in (Cause.LACKS_MEMORY, Cause.LACKS_KEEPER)
+            if is_too_small and len(status.agents) >= len(self.agents):
                 return super().turned_away(self._dropped)
         numbers = (x for x in chain(self._savers, count()) if x not in self._kept_out)
         free = (number for number in numbers if number not in self.agents)

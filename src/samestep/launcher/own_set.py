@@ -18,7 +18,7 @@ from functools import partial
 import msgspec
 
 from samestep.core.entries import Halt
-from samestep.core.errors import DEPARTURE, DataError, Exit, UsageError
+from samestep.core.errors import DEPARTURE, Cause, DataError, Exit, UsageError
 from samestep.core.messages.status import Status
 from samestep.core.os_text import storable
 from samestep.core.seats import Seats
@@ -175,7 +175,7 @@ def _serve_set(commands: Commands, watch: Watch, sign: Sign) -> RunResult | None
         if machine.stopping:
             return RunResult(Exit.STOPPED, end.reason)
         is_drained = machine.is_going and not machine.is_unwelcome
-        return RunResult(Exit.FINISHED, DEPARTURE) if is_drained else None
+        return RunResult(Exit.FINISHED, DEPARTURE, cause=Cause.DEPARTURE) if is_drained else None
     if end.status is not None:
         home.note_end(0)
     if machine.is_unwelcome and end.status is None and not machine.stopping:
@@ -205,7 +205,7 @@ async def _stay_for_folder(home: PoolHome, watch: Watch, *, is_leaving: bool) ->
 def _closed(sign: Sign, status: Status) -> Sign:
     halt, stop = status.last_halt, None
     if halt and halt.code is Exit.STOPPED and not status.view:
-        stop = Halt(halt.code, halt.reason, (), halt.time, halt.by_command)
+        stop = Halt(halt.code, halt.reason, (), halt.time, halt.by_command, cause=halt.cause)
     return msgspec.structs.replace(sign, is_closed=True, stop=stop)
 
 

@@ -109,7 +109,7 @@ class PoolMachine(OneMachine):
             reason = halt.reason if first.state == "finished" else NO_OPEN_RUN + halt.reason
             if first.state == "finished":
                 log.warning("the job had finished already. For more steps, give `samestep resume`")
-            self.finish(RunResult(halt.code, reason, first))
+            self.finish(RunResult(halt.code, reason, first, cause=halt.cause))
             await asyncio.Future()  # The end cancels this.
         return first
 

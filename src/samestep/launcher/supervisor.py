@@ -25,7 +25,15 @@ from typing import NamedTuple, NoReturn
 
 from samestep.client import Client, NoLeader
 from samestep.core.entries import Run
-from samestep.core.errors import DISMISSED, DRAINED, UNWELCOME, DataError, Exit, without_traceback
+from samestep.core.errors import (
+    DISMISSED,
+    DRAINED,
+    UNWELCOME,
+    Cause,
+    DataError,
+    Exit,
+    without_traceback,
+)
 from samestep.core.messages.agents import RunRequest, StopRequest
 from samestep.core.messages.status import FarStop, Knock, Status
 from samestep.core.os_text import as_given
@@ -66,9 +74,10 @@ class RunResult(NamedTuple):
     status: Status | None = None  # None unless a halt in the ledger ended the run.
     is_untold: bool = False  # Whether it is a failure that no agent here has printed.
     entries: int = 0  # The length of the ledger at that halt.
+    cause: Cause = Cause.OTHER
 
     def report(self) -> None:
-        if self.reason != "finished":
+        if self.cause is not Cause.FINISHED:
             print(f"samestep: {without_traceback(self.reason)}", file=sys.stderr)
         if self.status is not None and self.code in (Exit.FINISHED, Exit.STOPPED):
             steps = self.status.committed_steps
@@ -340,7 +349,8 @@ class Supervisor(ABC):
     def _finish_by(self, status: Status) -> None:
         halt = status.last_halt
         assert halt is not None
-        self.finish(RunResult(halt.code, halt.reason, status, entries=self.client.report.entries))
+        entries = self.client.report.entries
+        self.finish(RunResult(halt.code, halt.reason, status, entries=entries, cause=halt.cause))
 
     def _settle_shared(self, leaders: str) -> None:
         """Gives agents the leader's shared folder, unless this machine has one of its own."""

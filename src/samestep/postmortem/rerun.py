@@ -7,7 +7,6 @@ It reaches the real job's checkpoints only through symbolic links.
 
 import math
 import os
-import re
 import sys
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator
@@ -34,7 +33,7 @@ from samestep.core.entries import (
     Trial,
     View,
 )
-from samestep.core.errors import Exit, UsageError
+from samestep.core.errors import Cause, Exit, UsageError
 from samestep.core.os_text import as_given
 from samestep.launcher.local import run_job
 from samestep.launcher.options import AgentOptions
@@ -194,7 +193,7 @@ def _checked_rerun(
                 return
         # The file is written once the steps before it have matched. If the later ones match too,
         # and the state after them does not, that speaks against it.
-        is_later = saved and end > stop and not re.match(r"step \d+: the state", result.reason)
+        is_later = saved and end > stop and result.cause is not Cause.OTHER_STATE
         if not ((same or former) and is_later):
             break
         if refusal and same and result.code is Exit.NOT_REPRODUCIBLE:
@@ -207,7 +206,7 @@ def _checked_rerun(
         )
     if result.code is Exit.FINISHED:
         RunResult(Exit.FAILED, f"the rerun never reached step {stop}: {result.reason}").exit()
-    RunResult(result.code, result.reason).exit()
+    RunResult(result.code, result.reason, cause=result.cause).exit()
 
 
 def _is_same_program(was: Start, now: Start, written: Collection[str]) -> bool:

@@ -7,12 +7,12 @@ from math import isfinite
 from msgspec.structs import replace
 
 from samestep.core.entries import (
-    Cause,
     Commit,
     Doubt,
     Entry,
     Finding,
     Fork,
+    Grounds,
     Halt,
     Machine,
     Start,
@@ -47,7 +47,7 @@ class AuditRecord:
         self._unaudited: dict[str, int] = {}  # Likewise, its first step with an unaudited slot.
         self._gone = defaultdict[str, set[str]](set)  # The homes that have left each host.
         self._inherited: dict[str, list[int]] = {}  # By home, what is left of their `_trail`.
-        self._repaid_at: dict[Cause, int] = {}  # When its false alarms are made up for.
+        self._repaid_at: dict[Grounds, int] = {}  # When its false alarms are made up for.
 
     @property
     def sound_at(self) -> int | None:
@@ -66,7 +66,7 @@ class AuditRecord:
     def _sound_at_home(self, machine: Machine) -> int:
         return max(self._passes[machine.home][0], self._unaudited.get(machine.home, self._cursor))
 
-    def may_raise(self, cause: Cause) -> bool:
+    def may_raise(self, cause: Grounds) -> bool:
         owed_steps = self._repaid_at.get(cause, 0) - self._cursor
         return owed_steps <= (MOST_FALSE_ALARMS - 1) * _STEPS_FOR_AN_ALARM
 
@@ -85,7 +85,7 @@ class AuditRecord:
                 audits_all = entry.policy is not None and entry.policy.audit == 1
                 self.voids += bool(self.doubt or (audits_all and entry.machines[1:]))
             case Doubt():
-                self.doubt, self.is_disputed = entry, entry.cause is Cause.DISPUTE
+                self.doubt, self.is_disputed = entry, entry.cause is Grounds.DISPUTE
             case Finding():
                 self.doubt = self.doubt and replace(self.doubt, digest=None)
                 self.is_disputed = False

@@ -2,7 +2,7 @@
 
 from collections.abc import Collection
 
-from samestep.core.errors import Exit
+from samestep.core.errors import Cause, Exit
 from samestep.core.messages.agents import ExitOrder
 from samestep.core.messages.shards import Misfit
 from samestep.core.reduce.spec import spell
@@ -11,16 +11,16 @@ from samestep.core.reduce.spec import spell
 class MustHalt(Exception):
     """The job must stop. The leader records the reason, and every agent exits with the code."""
 
-    def __init__(self, code: Exit, reason: str) -> None:
+    def __init__(self, code: Exit, reason: str, cause: Cause = Cause.OTHER) -> None:
         super().__init__(reason)
-        self.exit_order = ExitOrder(code, reason)
+        self.exit_order = ExitOrder(code, reason, cause)
 
 
 class OtherWeights(MustHalt):
     """The leader may find a machine to blame for this, and then goes back to a checkpoint."""
 
     def __init__(self, reason: str, misfit: Misfit) -> None:
-        super().__init__(Exit.NOT_REPRODUCIBLE, reason)
+        super().__init__(Exit.NOT_REPRODUCIBLE, reason, Cause.STATES_DIFFER)
         self.misfit = misfit
 
 

@@ -38,7 +38,7 @@ from samestep.core.entries import (
     View,
     digest_of,
 )
-from samestep.core.errors import DISMISSAL, Exit
+from samestep.core.errors import DISMISSAL, Cause, Exit
 from samestep.core.messages.agents import ExitOrder, Reading
 from samestep.core.order.order import ORDER_VERSION
 from samestep.core.order.steps import slots_at
@@ -429,7 +429,7 @@ class History:
                     self._note_failure(entry.code)
                 self.resize = self._proven_resize
                 self._dismiss_all_but(())
-                exit_order = ExitOrder(entry.code, entry.reason)
+                exit_order = ExitOrder(entry.code, entry.reason, entry.cause)
                 # A machine that was replaced may wake later, and must not resume the job.
                 told = (self._served - self.exit_orders.keys()).union(entry.agents)
                 self.exit_orders.update(dict.fromkeys(told, exit_order))
@@ -484,7 +484,8 @@ class History:
         """A machine that is to leave stays until the new holders of its pieces have them."""
         self.leaving = tuple(sorted(self._dismissed.difference(each.id for each in needed)))
         self._dismissed.difference_update(self.leaving)
-        self.exit_orders.update(dict.fromkeys(self.leaving, ExitOrder(Exit.FINISHED, DISMISSAL)))
+        dismissal = ExitOrder(Exit.FINISHED, DISMISSAL, Cause.DISMISSAL)
+        self.exit_orders.update(dict.fromkeys(self.leaving, dismissal))
 
     def _release_checkpoints(self, index: int) -> None:
         """Only a run that has got somewhere does this, so a refused resume deletes nothing."""

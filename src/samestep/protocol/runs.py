@@ -53,5 +53,5 @@ class Runs:
             case Stop():
                 self.is_stopping = True
             case Halt():
-                self.ends[self.number] = ExitOrder(entry.code, entry.reason)
+                self.ends[self.number] = ExitOrder(entry.code, entry.reason, entry.cause)
                 self.is_open = self.is_stopping = self.is_proven_pool = False

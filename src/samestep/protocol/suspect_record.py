@@ -21,8 +21,7 @@ from samestep.core.entries import (
     View,
     Wrong,
 )
-
-SPOILT = "A commit is never taken back, so no resume can mend that"  # A failed review says this.
+from samestep.core.errors import Cause
 
 
 def host_name(machine: Machine) -> str:
@@ -133,7 +132,7 @@ class SuspectRecord:
                     self.of_run.add(home)
                     self.kept_out.update([home] * each.is_final)
                     self.in_review.append(each)
-            case Halt() if SPOILT in entry.reason:
+            case Halt(cause=Cause.SPOILT):
                 self.failure = entry.reason
             case Halt(acquits=True):
                 settled = (x for x in self.latest.values() if x not in self.in_review)

@@ -23,7 +23,7 @@ from samestep.core.messages.audits import Report
 from samestep.core.messages.shards import HeldPieces
 from samestep.core.reduce.spec import Name
 from samestep.core.reduce.tree import Spans
-from samestep.core.reduce.work import describe_difference
+from samestep.core.reduce.work import is_of_bits
 from samestep.protocol.halt import MustHalt, left_early
 from samestep.protocol.polls import Poll, whole
 
@@ -37,7 +37,7 @@ class Tally:
         self.lists: dict[int, ResultList] = {}  # By place. Only the leader gets the long ones.
         self.findings = self._last_merged = Findings()  # Most ranks repeat the one before.
         self.checked = True  # Whether every rank so far has digested its state.
-        self.dispute = ""
+        self.dispute, self._disputes_bits = "", False
         self.timing: Timing | None = None
         self.arrivals: dict[int, dict[int, float]] = {}
         self.busy_s: dict[int, float] = {}
@@ -89,7 +89,8 @@ class Tally:
         self.lagging |= vote.lagging
         self._note_admissions(vote.admitted_at)
         self.checked &= vote.checked
-        self.dispute = self.dispute or vote.dispute
+        if not self.dispute:
+            self.dispute, self._disputes_bits = vote.dispute, vote.disputes_bits
         self.timing = _slower(self.timing, vote.timing)
 
     def add_list(self, listed: ResultList) -> None:
@@ -152,6 +153,7 @@ class Tally:
             totals=self._totals,
             admitted_at=self.admitted_at,
             audits=self.audits,
+            disputes_bits=self._disputes_bits,
         )
 
     def holds_each_once(self, slots: int) -> bool:
@@ -273,7 +275,8 @@ class Tally:
                 "in place, as with `copy_`.",
             )
         if key := _differing(ours.work, theirs.work):
-            self.dispute = f"{describe_difference(key)} {between('work')}"
+            self.dispute = f"the same slots' key {key!r} differs {between('work')}"
+            self._disputes_bits = is_of_bits(key)
         self._ranks = ranks | self._ranks
         self.findings = Findings(
             ours.state or theirs.state,

@@ -234,7 +234,9 @@ def take_back_resume(folder: Location) -> None:
 
 
 def _resume_mark(folder: Location, halt: Halt) -> Location:
-    return folder / f"{_RESUME}{entries.digest_of(halt):016x}"
+    """Its name has the halt as release 0.6 encoded it, so that a mark outlives an upgrade."""
+    named = 6, halt.code, halt.reason, halt.agents, halt.time, halt.by_command, halt.acquits
+    return folder / f"{_RESUME}{entries.digest_of(named):016x}"
 
 
 def own_set(home: Path) -> OwnSet:

@@ -19,7 +19,7 @@ from nacl.exceptions import CryptoError
 from samestep.transport import _cipher, cipher
 from samestep.transport.frames import BadFrame
 
-PROTOCOL = 6
+PROTOCOL = 7
 """A release that changes any message raises it. A challenge always begins as `_NAME` does."""
 
 _NAME = re.compile(rb"samestep wire(\d{3})")

@@ -12,7 +12,7 @@ from msgspec import field
 from msgspec.structs import replace
 
 from samestep.core.entries import LateMetrics, Machine, Policy, Record, Run, Start, Timing, View
-from samestep.core.errors import Exit
+from samestep.core.errors import Cause, Exit
 from samestep.core.keepers import Keepers
 from samestep.core.messages.audits import Audit, Report
 from samestep.core.messages.barriers import Stand
@@ -149,6 +149,7 @@ class Evict(Record, frozen=True, tag=True):
 class ExitOrder(Record, frozen=True, tag=True):
     code: Exit
     reason: str
+    cause: Cause = Cause.OTHER
     is_quiet: bool = False  # For a worker whose job goes on. See `worker.leaving.quietly`.
 
 
@@ -295,6 +296,7 @@ class Vote(Record, frozen=True, tag=True):
     differs_plainly: bool = False  # and whether their `Findings.plain` do.
     totals: dict[int, int] = field(default_factory=dict)  # Of the arrays, by each ballot's digest.
     audits: dict[int, Report] = field(default_factory=dict)  # By place.
+    disputes_bits: bool = False  # The `dispute` is between two proofs that were both completed.
 
 
 class Stall(Record, frozen=True):

@@ -8,7 +8,7 @@ from typing import Literal
 from msgspec import Struct
 
 from samestep.core.entries import Record
-from samestep.core.errors import Exit
+from samestep.core.errors import Cause, Exit
 from samestep.core.launches import Launch
 from samestep.core.os_text import storable
 from samestep.core.seats import Holding, Seats
@@ -53,6 +53,7 @@ class HaltInfo(Struct, frozen=True):
     time: float
     agents: tuple[str, ...]
     by_command: bool = False
+    cause: Cause = Cause.OTHER
 
 
 class Fault(Struct):
@@ -78,6 +79,7 @@ class Suspect(Struct):
 class Status(Struct, kw_only=True):
     state: State
     waiting_for: str = ""
+    shortage: Cause | None = None  # Set if that is more machines.
     committed_steps: int
     total_steps: int | None
     digest: str
@@ -137,10 +139,6 @@ class Status(Struct, kw_only=True):
         return self.run + (not self.run_is_open)
 
 
-TOO_FEW = "more machines, since"  # A job has its least, and cannot run on so few.
-SPENT = "its run has ended"
-"""All that a coordinator which is about to leave tells another host's new `launch`."""
-
 AT_THE_END = 0
 """The serial of a request that only the leader answers, when it next halts the job."""
 
@@ -164,6 +162,7 @@ class Presence(Record, frozen=True, tag=True):
     other_job: Launch | None = None  # Its own launch, if that is not the asker's.
     holding: Holding | None = None  # None if the asker is to learn nothing of its job.
     hosts: int = 0  # How many have ever called this coordinator from a `launch`.
+    is_spent: bool = False  # All that one which is about to leave tells a new `launch`.
 
 
 class Report(Record, frozen=True, tag=True):

@@ -15,13 +15,9 @@ def has_failed(*proofs: Mapping[str, int]) -> bool:
     return any(digests.get(_FAILED) for digests in proofs)
 
 
-def describe_difference(key: str) -> str:
-    return f"the same slots' key {key!r} differs"
-
-
-def is_of_bits(dispute: str) -> bool:
-    """Whether a merged vote's dispute is over the bits of two proofs that were both completed."""
-    return dispute.startswith("the same slots'") and describe_difference(_FAILED) not in dispute
+def is_of_bits(key: str) -> bool:
+    """Whether two proofs that first differ in this key were both completed."""
+    return key != _FAILED
 
 
 class Work:

@@ -37,7 +37,7 @@ from samestep.core.entries import (
     Trial,
     View,
 )
-from samestep.core.errors import Exit
+from samestep.core.errors import Cause, Exit
 from samestep.core.messages.agents import (
     Drain,
     ExitOrder,
@@ -53,6 +53,7 @@ from samestep.protocol.leader.membership import departures
 from samestep.protocol.leader.membership.arrivals import Arrivals
 from samestep.protocol.leader.membership.cover import Cover
 from samestep.protocol.leader.membership.newcomers import Newcomers
+from samestep.protocol.leader.membership.shortage import Shortage
 from samestep.protocol.leader.notices import Notices
 from samestep.protocol.leader.recovery.roll_call import EndOfView, RollCall
 from samestep.protocol.leader.steps.running import Running
@@ -91,8 +92,18 @@ class Leader:
 
     @property
     def waiting_for(self) -> str:
+        return str(self._awaited)  # A `Shortage` cannot be sent.
+
+    @property
+    def _awaited(self) -> str:
         is_roll_call = isinstance(self._phase, RollCall)
         return (is_roll_call and self._arrivals.waiting_for) or self._phase.waiting_for
+
+    @property
+    def shortage(self) -> Cause | None:
+        """Why the job waits for more machines, if that is what it waits for."""
+        what = self._awaited
+        return what.cause if isinstance(what, Shortage) else None
 
     @property
     def is_between_views(self) -> bool:
@@ -304,7 +315,9 @@ class Leader:
         silent = term.roster.known - history.exit_orders.keys()
         agents = tuple(term.members.keys() | term.roster.heartbeats.keys() | silent)
         reason = proofs.explained(why, history)
-        return Halt(why.code, reason, agents, self._port.date(), self.stops_by_command)
+        return Halt(
+            why.code, reason, agents, self._port.date(), self.stops_by_command, cause=why.cause
+        )
 
     def _end_view(self, end: EndOfView | None) -> None:
         if end is not None:

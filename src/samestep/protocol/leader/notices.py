@@ -4,9 +4,11 @@ from collections.abc import Iterator
 
 from samestep.core.carried import EFFECT, PLACE_IN, READ, listed, remedy_for_effects
 from samestep.core.entries import Entry, Policy, Recover, Start, StateSource, Trial, View
+from samestep.core.errors import Cause, Exit
 from samestep.core.keepers import WITNESS, Keepers
 from samestep.core.reduce.spec import spell
 from samestep.protocol.agreement import changes
+from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History
 from samestep.protocol.leader.integrity.proofs import rank_to_restart
 from samestep.protocol.leader.membership.cover import may_cover
@@ -169,15 +171,19 @@ def _about_replay(history: History, view: View) -> Iterator[str]:
         )
 
 
-def closing_words(history: History) -> str:
-    """The reason that is recorded in the halt of a job that has finished."""
+def closing_halt(history: History) -> MustHalt:
+    """The halt of a job that has finished."""
+    if history.broke_at is None and not history.checks.nans:
+        return MustHalt(Exit.FINISHED, "finished", Cause.FINISHED)
     words = "finished"
     if history.broke_at is not None:
         words = (
             f"the program left its loop after step {history.broke_at - 1}, which ends the job for "
             "good (`samestep fork` can go on from there)"
         )
-    return f"{words}, but {_turned_nan(history.checks.nans[0])}" if history.checks.nans else words
+    if history.checks.nans:
+        words += f", but {_turned_nan(history.checks.nans[0])}"
+    return MustHalt(Exit.FINISHED, words)
 
 
 def _turned_nan(nan: TurnedNan) -> str:

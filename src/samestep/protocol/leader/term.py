@@ -6,6 +6,7 @@ from enum import Enum, auto
 from msgspec.structs import replace
 
 from samestep.core.entries import Commit, Machine, StateCheck, View
+from samestep.core.errors import Cause
 from samestep.core.messages.agents import Action, Directive, Heartbeat, HeartbeatReply
 from samestep.core.messages.barriers import Stand
 from samestep.protocol.history import History
@@ -13,6 +14,7 @@ from samestep.protocol.leader.checkpoints.checkpoint_schedule import CheckpointS
 from samestep.protocol.leader.checkpoints.copies import Copies
 from samestep.protocol.leader.membership.invitations import Invitations
 from samestep.protocol.leader.membership.roster import Roster
+from samestep.protocol.leader.membership.shortage import Shortage
 from samestep.protocol.leader.recovery import carried, shards
 from samestep.protocol.leader.steps.deadlines import Deadlines
 from samestep.protocol.leader.steps.delivery import Delivery
@@ -90,9 +92,11 @@ class Term:
         resize, base = self.history.resize, self.roster.policy.machines
         return resize.machines if resize and resize.base == base else base
 
-    def _shortfall(self, machines: Sequence[Machine]) -> str:
-        lack, policy = shards.shortfall(self.history, machines), self.roster.policy
-        return lack or carried.shortfall(self.history, policy, machines, self.wanted_machines)
+    def _shortfall(self, machines: Sequence[Machine]) -> Shortage | None:
+        if lack := shards.shortfall(self.history, machines):
+            return Shortage(lack, Cause.LACKS_MEMORY)
+        loss = carried.shortfall(self.history, self.roster.policy, machines, self.wanted_machines)
+        return Shortage(loss, Cause.LACKS_KEEPER) if loss else None
 
     @property
     def balances(self) -> bool:

@@ -5,7 +5,7 @@ a steady rate, and also at once when something happens that the leader should ac
 """
 
 from samestep.core.entries import Machine, Policy
-from samestep.core.errors import DEPARTURE, Exit
+from samestep.core.errors import DEPARTURE, Cause, Exit
 from samestep.core.messages.agents import (
     Action,
     Activity,
@@ -68,7 +68,7 @@ class Heartbeats:
             if self._context.pieces.stock:  # A new leader may need them.
                 patience_s = policy.machine_timeout_s
             if self._port.now() - self.answered_at > patience_s:
-                self._port.leave(ExitOrder(Exit.STOPPED, DEPARTURE))
+                self._port.leave(ExitOrder(Exit.STOPPED, DEPARTURE, Cause.DEPARTURE))
 
     def send(self) -> None:
         now, policy = self._port.now(), self._context.policy

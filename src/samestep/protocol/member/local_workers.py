@@ -8,7 +8,7 @@ from collections import Counter
 from functools import partial, reduce
 
 from samestep.core.entries import LateMetrics, Policy, Start, StateSource, View
-from samestep.core.errors import SHORT_OF_MEMORY, Exit, with_traceback
+from samestep.core.errors import Cause, Exit, with_traceback
 from samestep.core.messages.agents import Vote
 from samestep.core.messages.workers import Crashing, Done
 from samestep.core.reduce.spec import Spec
@@ -220,9 +220,10 @@ class LocalWorkers:
         deaths[step, worker.local_rank, killed] += 1
         count = deaths[step, worker.local_rank, killed]
         if count >= (MAX_KILLS if killed else MAX_CRASHES):
-            hint = SHORT_OF_MEMORY if killed else words.detail
+            hint = "The machine may have too little memory." if killed else words.detail
             reason = f"{story}, {count} times.\n{hint}".strip()
-            raise MustHalt(Exit.FAILED, with_traceback(reason, words.traceback))
+            cause = Cause.KILLS if killed else Cause.OTHER
+            raise MustHalt(Exit.FAILED, with_traceback(reason, words.traceback), cause)
         if worker.last_words and run and not (run.slots or worker.in_pass or worker.in_callback):
             # A machine that contributes may leave a worker out too. One failure may be chance.
             self.needs_parts |= count > 1 and run.assignment.shared is not None

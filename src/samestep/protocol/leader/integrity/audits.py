@@ -23,17 +23,17 @@ from msgspec.structs import replace
 from samestep.core.carried import listed
 from samestep.core.entries import (
     Audited,
-    Cause,
     Commit,
     Doubt,
     Finding,
+    Grounds,
     Recover,
     StateSource,
     View,
     Wrong,
     digest_of,
 )
-from samestep.core.errors import Exit
+from samestep.core.errors import Cause, Exit
 from samestep.core.messages.agents import Action
 from samestep.core.messages.audits import Audit
 from samestep.core.reduce.tree import size
@@ -104,7 +104,7 @@ class Audits:
             raise self._halt(disputed[0], " The job has no third machine to tell which is right.")
         if disputed:
             said = (each for slot in disputed[:_MOST_DISPUTES] for each in slot)
-            return Doubt(tally.step, Cause.DISPUTE, _digest(tally), term.port.date(), tuple(said))
+            return Doubt(tally.step, Grounds.DISPUTE, _digest(tally), term.port.date(), tuple(said))
         is_checked = record.doubt or (term.directive.audit and term.directive.audit.is_whole)
         if not is_checked and len(tally.machines) > 1 and (cause := self._oddness(tally)):
             return Doubt(tally.step, cause, _digest(tally), term.port.date())
@@ -180,16 +180,16 @@ class Audits:
         reports = sorted(tally.audits.items())
         return verdicts.by_slot((voters[at], x) for at, each in reports for x in each.opinions)
 
-    def _oddness(self, tally: Tally) -> Cause | None:
+    def _oddness(self, tally: Tally) -> Grounds | None:
         record = self._record
         if any(each.is_flagged for each in tally.audits.values()):
-            return None if self._is_barred else Cause.FLAG
+            return None if self._is_barred else Grounds.FLAG
         if _handed_over(tally) or not self._fraction:
             return None
         for dtype, norm in _norms(tally).items():
             recent = record.norms.get(dtype, ())
             is_spike = len(recent) >= _LEAST_NORMS and norm > SPIKE * max(recent) > 0
-            cause = Cause.SPIKE if isfinite(norm) else Cause.NOT_FINITE
+            cause = Grounds.SPIKE if isfinite(norm) else Grounds.NOT_FINITE
             if (is_spike or not isfinite(norm)) and record.may_raise(cause):
                 return cause
         return None
@@ -218,6 +218,7 @@ class Audits:
             Exit.NOT_REPRODUCIBLE,
             f"{self._difference(said, remark)} If it is hardware, earlier steps may be wrong too, "
             f"so go on from before those, on sound machines, with {fork}.",
+            Cause.NEEDS_FORK,
         )
 
     def _difference(self, said: list[Said], remark: str = "") -> str:

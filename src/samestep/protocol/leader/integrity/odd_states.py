@@ -13,7 +13,7 @@ from collections.abc import Collection, Mapping
 from msgspec.structs import replace
 
 from samestep.core.entries import Claim, Finding, Machine, StateSource, Tie, View, Wrong
-from samestep.core.errors import Exit
+from samestep.core.errors import Cause, Exit
 from samestep.core.messages.agents import ExitOrder, Heartbeat
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.layout import contributors, ranks_by_place
@@ -36,7 +36,7 @@ def judge(term: Term, view: View, tally: Tally) -> Finding | Tie:
     except MustHalt as halt:
         # Faults seldom meet. And a resume replays from before the last comparison in any case.
         if {each.what for each in term.history.suspects.in_review} == {Wrong.STATE}:
-            raise suspects.Acquittal(halt.exit_order.reason) from None
+            raise suspects.Acquittal(halt.exit_order.reason, halt.exit_order.cause) from None
         raise
 
 
@@ -47,7 +47,7 @@ def _judge(term: Term, view: View, tally: Tally) -> Finding | Tie:
     machines = {seats[rank] for rank in odd}
     others = {seats[rank] for rank in tally.compared_ranks()} - machines
     if len(others) <= len(machines):
-        raise MustHalt(Exit.NOT_REPRODUCIBLE, tally.difference)
+        raise _unexplained(tally.difference)
     difference = tally.difference
     ranks = {x: {rank for rank in odd if seats[rank] == x} for x in view.machines if x in machines}
     gaps = {machine: tally.gap_of_ranks(ranks[machine]) for machine in ranks}
@@ -55,7 +55,7 @@ def _judge(term: Term, view: View, tally: Tally) -> Finding | Tie:
         names = " and ".join(sorted(f"{each.address} ({each.home})" for each in machines))
         difference += f" The machines at {names} differ from the other {len(others)}."
     if len({*gaps.values()}) < len(machines):  # No two faults are alike.
-        raise MustHalt(Exit.NOT_REPRODUCIBLE, difference)
+        raise _unexplained(difference)
     sound_at, difference, no_twin = _weigh(term, view, difference, odd, tally.since)
     # Workers that have all just been restored may all lack the same data, so they confirm nothing.
     is_tried = any(at < sound_at or not at for rank, at in tally.since.items() if rank not in odd)
@@ -90,7 +90,7 @@ def break_tie(term: Term, tally: Tally, *, is_spoilt: bool) -> Finding | None:
     right = {each.get(tie.piece) for each in held}
     wrong = [claim for claim in tie.claims if claim.digest not in right]
     if len(wrong) != 1:
-        raise MustHalt(Exit.NOT_REPRODUCIBLE, tie.difference)
+        raise _unexplained(tie.difference)
     what, machine = Wrong.UPDATE if is_spoilt else Wrong.PIECE, wrong[0].machine
     ranks = range(wrong[0].rank, wrong[0].rank + machine.workers)
     doubt = tie.doubt * (machine.home not in term.history.suspects.latest)
@@ -109,7 +109,7 @@ def _judge_pieces(term: Term, view: View, tally: Tally) -> Finding | Tie:
     split = {piece: each for piece, each in copies.items() if len({*each.values()}) > 1}
     odd = set(voters).intersection(*map(_alone, split.values()))
     if tally.compared_ranks() or not split or len(odd) not in (1, 2):
-        raise MustHalt(Exit.NOT_REPRODUCIBLE, tally.difference)
+        raise _unexplained(tally.difference)
     gaps = {piece: tally.gaps_of_piece(piece) for piece in split}
     large = {x: gap for x, (gap, places) in gaps.items() if not 0 < places <= _MOST_LAST_PLACES}
     piece, is_slight = min(large or split), not large
@@ -120,7 +120,7 @@ def _judge_pieces(term: Term, view: View, tally: Tally) -> Finding | Tie:
         tie = _tie(term, view, tally.step, piece, claims, tally.difference, tally.since, False)
         return replace(tie, gap=gap, is_slight=is_slight)
     if len(odd) > 1:
-        raise MustHalt(Exit.NOT_REPRODUCIBLE, tally.difference)
+        raise _unexplained(tally.difference)
     ranks = [rank for rank, machine in enumerate(_seats(view)) if machine in odd]
     sound_at, difference, doubt = _weigh(term, view, tally.difference, ranks, tally.since)
     finding = suspects.convict(term, odd.pop(), Wrong.PIECE, sound_at, difference, doubt=doubt)
@@ -144,7 +144,7 @@ def _tie(
 ) -> Tie:
     ranks = dict(zip(view.machines, ranks_by_place(view), strict=True))
     if any(machine not in ranks for machine, _ in digests):
-        raise MustHalt(Exit.NOT_REPRODUCIBLE, difference)
+        raise _unexplained(difference)
     claims = tuple(Claim(machine, ranks[machine][0], digest) for machine, digest in digests)
     odd = {rank for machine, _ in digests for rank in ranks[machine]}
     weighed = _weigh(term, view, difference, odd, since)
@@ -168,9 +168,13 @@ def _weigh(
     lacks_data = carried.is_lost(history, term.roster.policy, sound_at, ())
     lacks_data &= not carried.is_cheap_to_rebuild(history)
     if len(view.machines) < LEAST_MACHINES or fails_proof or is_unsettled or is_early or lacks_data:
-        raise MustHalt(Exit.NOT_REPRODUCIBLE, difference)
+        raise _unexplained(difference)
     told = proofs.with_last_restart(ExitOrder(Exit.NOT_REPRODUCIBLE, difference), history)
     return sound_at, told, _NO_TWIN * bool(lone)
+
+
+def _unexplained(difference: str) -> MustHalt:
+    return MustHalt(Exit.NOT_REPRODUCIBLE, difference, Cause.STATES_DIFFER)
 
 
 def _seats(view: View) -> list[Machine]:

@@ -21,14 +21,13 @@ in has had that test. A job with carried data first saves that step, and the res
 its own data back from that checkpoint.
 """
 
-import re
 from collections.abc import Iterable, Mapping, Sequence
 from enum import Enum, auto
 from itertools import pairwise, takewhile
 
 from samestep.core.carried import MADE, listed
 from samestep.core.entries import Commit, Policy, Recover, Restart, StateSource, Trial, View
-from samestep.core.errors import Exit, without_traceback
+from samestep.core.errors import Cause, Exit, without_traceback
 from samestep.core.messages.agents import ExitOrder, Heartbeat, Trust
 from samestep.protocol.agreement import changes
 from samestep.protocol.halt import MustHalt
@@ -188,17 +187,13 @@ def _is_self_test(view: View) -> bool:
 
 # What the user is told when a proof fails.
 
-_STATES_DIFFER = re.compile(
-    r"(before )?step \d+: (the (state's key|weights) .* differs? between"
-    r"|two machines' copies|two runs of the update)"
-)
 _RESTARTED = "A worker was started anew"
 
 
 def explained(exit_order: ExitOrder, history: History) -> str:
     """A halt's reason, with what only the history can add. Any machine may have found the cause."""
     reason = with_last_restart(exit_order, history)
-    known, is_open = history.suspects, "`samestep fork RUN" not in reason
+    known, is_open = history.suspects, exit_order.cause not in (Cause.NEEDS_FORK, Cause.SPOILT)
     is_open &= exit_order.code is Exit.NOT_REPRODUCIBLE
     if known.in_review and not is_open:
         return exit_order.reason
@@ -209,7 +204,7 @@ def explained(exit_order: ExitOrder, history: History) -> str:
             f"{suspect.step}. To compute anew all that it may have spoilt, go on with "
             f"{fork_before(history, known.sound_at or 0)}."
         )
-    if is_open and _STATES_DIFFER.match(reason):
+    if is_open and exit_order.cause is Cause.STATES_DIFFER:
         agreed = max(history.origin, min(history.checks.step, history.matching.upto))
         reason += (
             " Faulty hardware can also cause this: then resume on sound machines. If that exits 4 "
@@ -267,6 +262,7 @@ def refuted(
     heartbeats: Sequence[Heartbeat],
     *,
     in_results: bool = False,
+    cause: Cause = Cause.OTHER,
 ) -> MustHalt:
     """The halt for a step that did not come out as recorded, with its likely cause."""
     then = history.first_start.environment if history.first_start else {}
@@ -278,7 +274,7 @@ def refuted(
     }
     if history.edited:
         causes.update(changes(history))
-    cause = "; ".join(sorted(causes)) or (
+    likely = "; ".join(sorted(causes)) or (
         "the program's compute is not deterministic, or something that it depends on has changed "
         "or is missing from `state`, such as an optimizer, or it changes `state` only when "
         "`step.replayed` is false"
@@ -295,9 +291,11 @@ def refuted(
         if in_results and step < history.cursor:
             fork = fork_before(history, min(step, history.audits.sound_at or 0))
             remedy += f" To compute anew all that it may have spoilt, use {fork}."
+            cause = Cause.NEEDS_FORK
     if would_lack_modes(history, step):
         remedy += (
             " Releases up to 0.2 did not save the modes of layers. If the loop changes one, "
             "resume with --recover origin."
         )
-    return MustHalt(Exit.NOT_REPRODUCIBLE, f"step {step}: {what}. Likely cause: {cause}.{remedy}")
+    reason = f"step {step}: {what}. Likely cause: {likely}.{remedy}"
+    return MustHalt(Exit.NOT_REPRODUCIBLE, reason, cause)

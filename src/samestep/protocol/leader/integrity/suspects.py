@@ -20,12 +20,11 @@ from math import inf
 from msgspec.structs import replace
 
 from samestep.core.entries import Finding, Machine, Tie, Wrong
-from samestep.core.errors import Exit
+from samestep.core.errors import Cause, Exit
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History
 from samestep.protocol.leader.integrity.proofs import fork_before
 from samestep.protocol.leader.term import Term
-from samestep.protocol.suspect_record import SPOILT
 
 _UNMOVED = "it was found wrong under the same rank before"
 _CROWDED = "half of the machines have now been found wrong"
@@ -35,8 +34,8 @@ _NO_FLIP = "the change came only once and does not look like a flipped bit"
 class Acquittal(MustHalt):
     """The program is the cause, or may be. No machine stays a suspect, and no review is owed."""
 
-    def __init__(self, reason: str) -> None:
-        super().__init__(Exit.NOT_REPRODUCIBLE, reason)
+    def __init__(self, reason: str, cause: Cause = Cause.NEEDS_FORK) -> None:
+        super().__init__(Exit.NOT_REPRODUCIBLE, reason, cause)
 
 
 def convict(
@@ -153,6 +152,7 @@ def lacks_spare(history: History) -> MustHalt:
         f"{story(finding)}, so the steps from {first} on are in doubt. To check them the job needs "
         "another machine in its place: resume with a spare. Or compute them anew, without that "
         f"machine, with {fork_before(history, first)}.",
+        Cause.NEEDS_FORK,
     )
 
 
@@ -193,8 +193,9 @@ def spoilt(history: History, step: int, mismatch: str) -> MustHalt | None:
     return MustHalt(
         Exit.NOT_REPRODUCIBLE,
         f"{story(finding)}, as with faulty hardware. Step {step} is the first that is wrong: "
-        f"{mismatch}. {SPOILT}. Leave that machine "
-        f"out, and go on with {fork_before(history, min([step, *owed[:1]]))}.{doubt}",
+        f"{mismatch}. A commit is never taken back, so no resume can mend that. Leave that "
+        f"machine out, and go on with {fork_before(history, min([step, *owed[:1]]))}.{doubt}",
+        Cause.SPOILT,
     )
 
 
@@ -204,7 +205,7 @@ def require_certainty(history: History, since: Mapping[int, int], *, is_flip: bo
     `since` has the step at which each rank got its state. For `is_flip`, see `Findings`.
     """
     if history.suspects.failure:
-        raise MustHalt(Exit.NOT_REPRODUCIBLE, history.suspects.failure)
+        raise MustHalt(Exit.NOT_REPRODUCIBLE, history.suspects.failure, Cause.SPOILT)
     if not history.suspects.in_review:
         return
     first, last = history.suspects.in_review[0], history.suspects.in_review[-1]

@@ -13,7 +13,7 @@ The last three answers would be wrong from a deposed leader, so a majority confi
 from functools import partial
 
 from samestep.core.entries import Run, View
-from samestep.core.errors import NO_OPEN_RUN, Exit, without_traceback
+from samestep.core.errors import NO_OPEN_RUN, Cause, Exit, without_traceback
 from samestep.core.messages.agents import Busy, Enrol, ExitOrder, FromLeader, Heartbeat
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.leader.term import Term
@@ -140,7 +140,7 @@ class Arrivals:
         if number:
             return runs.ends.get(number) or lost_run(number)
         end = runs.ends[runs.number]
-        return ExitOrder(end.code, f"{NO_OPEN_RUN}{without_traceback(end.reason)}")
+        return ExitOrder(end.code, NO_OPEN_RUN + without_traceback(end.reason), Cause.NO_OPEN_RUN)
 
 
 def lost_run(number: int) -> ExitOrder:

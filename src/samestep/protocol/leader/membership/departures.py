@@ -19,7 +19,7 @@ No entry of the ledger records a notice. A machine that goes too soon is an ordi
 from math import inf
 
 from samestep.core.entries import StateSource, View
-from samestep.core.errors import DEPARTURE, Exit
+from samestep.core.errors import DEPARTURE, Cause, Exit
 from samestep.core.messages.agents import ExitOrder, Heartbeat
 from samestep.core.shards.placement import holders
 from samestep.protocol.layout import contributors
@@ -144,7 +144,7 @@ def release(term: Term, step: int, *, is_short: bool = False) -> None:
         if has_time and (is_unshared or is_saving or agent in awaited):
             continue
         term.copies.see_off(agent, others_may_come=True)
-        term.port.send(agent, ExitOrder(Exit.STOPPED, DEPARTURE))
+        term.port.send(agent, ExitOrder(Exit.STOPPED, DEPARTURE, Cause.DEPARTURE))
         term.released.add(agent)
         roster.forget(agent)
 

@@ -24,9 +24,9 @@ from collections.abc import Callable, Iterable
 from typing import TypeVar
 
 from samestep.core.entries import Finding, Machine, Start, Wrong
-from samestep.core.errors import SHORT_OF_MEMORY, TURNED_AWAY, Exit, without_traceback
+from samestep.core.errors import TURNED_AWAY, Cause, Exit, without_traceback
 from samestep.core.messages.agents import ExitOrder, Heartbeat, Vote
-from samestep.core.reduce.work import has_failed, is_of_bits
+from samestep.core.reduce.work import has_failed
 from samestep.protocol.agreement import difference
 from samestep.protocol.layout import contributors, ranks_by_place
 from samestep.protocol.leader.integrity import suspects
@@ -128,7 +128,8 @@ class Newcomers:
     def turn_away(self, machine: Machine, why: str) -> None:
         self._port.warn(f"turned away the machine at {machine.address}: {why}")
         self.recent.append((machine.address, why))
-        _remember(self._orders, machine.id, order := ExitOrder(Exit.USAGE, TURNED_AWAY + why))
+        order = ExitOrder(Exit.USAGE, TURNED_AWAY + why, Cause.TURNED_AWAY)
+        _remember(self._orders, machine.id, order)
         self._port.send(machine.id, order)
         self._roster.forget(machine.id)
 
@@ -176,7 +177,7 @@ class Newcomers:
         odd = {
             machine
             for vote in votes
-            if (is_of_bits(vote.dispute) and len(vote.machines) > 1)
+            if (vote.disputes_bits and len(vote.machines) > 1)
             or any(known.get(key, x) != x for key, x in vote.findings.work.items())
             for machine in new_in(vote)
             if machine != witness
@@ -234,7 +235,7 @@ class Newcomers:
 
     def _lack_of_memory(self, heartbeat: Heartbeat) -> str:
         failure = heartbeat.failure
-        if not (failure and SHORT_OF_MEMORY in failure.reason):
+        if not (failure and failure.cause is Cause.KILLS):
             return ""
         if not (self._roster.policy.pool or has_enough_without(self._term, {heartbeat.machine.id})):
             return ""

@@ -18,11 +18,12 @@ from math import inf, ldexp
 from msgspec.structs import replace
 
 from samestep.core.entries import Machine, Policy
+from samestep.core.errors import Cause
 from samestep.core.messages.agents import Heartbeat
-from samestep.core.messages.status import TOO_FEW
 from samestep.core.reduce.spec import spell
 from samestep.protocol.leader.membership import seating
 from samestep.protocol.leader.membership.bad_links import BadLinks
+from samestep.protocol.leader.membership.shortage import Shortage
 
 _QUIET_S = 2.0  # If no new agent has come for this long, no more are expected.
 _QUIET_STEPS = 0.1  # A pool that has lost every machine waits so long, up to a time-out.
@@ -49,7 +50,7 @@ class Roster:
         self.needs_checkpoint = False  # Whether a start from the initial state has just failed.
         # True with `balance`, where the survivors take over a lost machine's slots.
         self.may_shrink = False
-        self.shortfall: Callable[[Sequence[Machine]], str] = lambda _: ""  # See `shards`.
+        self.shortfall: Callable[[Sequence[Machine]], Shortage | None] = lambda _: None
         self.fixed_slots = False  # If so, the world size cannot change a bit.
         self.last_machines: Sequence[Machine] = ()  # The last view's, even after a halt.
         self._last_asked = 0  # The `--machines` of that view's agents.
@@ -349,13 +350,15 @@ class Roster:
             sizes = spell({each.workers for each in vacant if each not in heirs})
             why = f", with --workers {sizes} so that no bit changes" if others and sizes else ""
             why += f" (--min-machines {goal} allows other sizes)" * bool(why and not staying)
+            words = f"{goal - len(places)} more of {goal} machines{why}"
             if self.policy.pool and len(places) < floor:
-                return f"{floor - len(places)} more of the pool's least of {floor} machines"
-            return f"{goal - len(places)} more of {goal} machines{why}"
+                words = f"{floor - len(places)} more of the pool's least of {floor} machines"
+            return Shortage(words, Cause.LACKS_MACHINES)
         if not members and not self._quiet and seating.may_improve(places):
             return "any further machines, to choose the spares among them"
         machines = _aligned(self._trimmed(places, goal, staying))
-        return f"{TOO_FEW} {why}" if (why := self.shortfall(machines)) else machines
+        lack = self.shortfall(machines)
+        return Shortage(f"more machines, since {lack}", lack.cause) if lack else machines
 
     def _trimmed(self, machines: list[Machine], size: int, staying: set[int]) -> list[Machine]:
         """Keeps `size` of the machines: first those that have the state, then a checkpoint."""

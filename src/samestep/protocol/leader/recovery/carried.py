@@ -137,11 +137,6 @@ def shortfall(history: History, policy: Policy, machines: Sequence[Machine], wan
     return loss and loss + _ACCEPTED_BY
 
 
-def is_shortfall(reason: str) -> bool:
-    """Whether a reason to wait for machines is one that `shortfall` gave."""
-    return reason.endswith(_ACCEPTED_BY)
-
-
 def check_size(history: History, policy: Policy, machines: Sequence[Machine]) -> None:
     """Raises `MustHalt` if the size that the user asks for would lose a keeper's data."""
     if loss := _lost_by_shrinking(history, policy, machines):

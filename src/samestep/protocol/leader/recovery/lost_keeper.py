@@ -4,9 +4,9 @@ A halt needs somebody to resume the job, and the longer it has run, the less lik
 So it waits for as long as its steps have taken, within two bounds. More workers begin that anew.
 """
 
-from samestep.core.errors import Exit
+from samestep.core.errors import Cause, Exit
 from samestep.protocol.halt import MustHalt
-from samestep.protocol.leader.recovery import carried
+from samestep.protocol.leader.membership.shortage import Shortage
 from samestep.protocol.leader.term import Term
 
 _LEAST_TIMEOUTS = 10
@@ -20,7 +20,8 @@ class KeeperWait:
     def review(self, reason: str) -> None:
         """Takes the reason why the job lacks machines, if it does. Raises `MustHalt`."""
         roster, now = self._term.roster, self._term.port.now()
-        is_waiting = roster.policy.pool and carried.is_shortfall(reason)
+        lacks_keeper = isinstance(reason, Shortage) and reason.cause is Cause.LACKS_KEEPER
+        is_waiting = roster.policy.pool and lacks_keeper
         workers = sum(x.machine.workers for x in roster.heartbeats.values()) if is_waiting else 0
         if workers > self._most_workers or not is_waiting:
             self._most_workers, self._began_at = workers, now

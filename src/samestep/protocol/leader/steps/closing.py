@@ -6,7 +6,7 @@ from typing import Final, Literal
 from msgspec.structs import replace
 
 from samestep.core.entries import Checkpoint, Compared, Entry, Finish, Fork, Matched, View
-from samestep.core.errors import Exit
+from samestep.core.errors import Cause, Exit
 from samestep.core.messages.agents import Action
 from samestep.core.order.steps import slots_at
 from samestep.protocol.halt import MustHalt
@@ -46,7 +46,9 @@ def close_step(
         shards.require_cut(history, tally.pieces.sharding if tally.pieces else None)
     known = term.recorded_state(step) or history.marked.get(step)
     if mismatch := state_mismatch(history, known, tally):
-        raise proofs.refuted(history, step, mismatch, term.member_heartbeats)
+        raise proofs.refuted(
+            history, step, mismatch, term.member_heartbeats, cause=Cause.OTHER_STATE
+        )
     tie = history.suspects.tie
     if tie and not tie.of_weights and (found := odd_states.break_tie(term, tally, is_spoilt=False)):
         return found

@@ -9,7 +9,7 @@ from samestep.protocol.halt import MustHalt
 from samestep.protocol.layout import contributors
 from samestep.protocol.leader.integrity import proofs
 from samestep.protocol.leader.integrity.audits import extra_s
-from samestep.protocol.leader.notices import closing_words
+from samestep.protocol.leader.notices import closing_halt
 from samestep.protocol.leader.recovery.plan import latest_restore, newest_checkpoint, slow_donor
 from samestep.protocol.leader.recovery.survivor import reason_to_put_off
 from samestep.protocol.leader.steps.stalls import diagnose, suspects
@@ -97,7 +97,7 @@ class Monitor:
         if history.start is None:
             return MustHalt(Exit.USAGE, "the program ended without calling `samestep.join`")
         if self._term.directive.action is Action.FINISH:
-            return MustHalt(Exit.FINISHED, closing_words(history))
+            return closing_halt(history)
         if self._term.directive.replayed:
             return MustHalt(
                 Exit.USAGE,

@@ -16,7 +16,7 @@ the one that ran those steps saves only a recorded state, or that of `Policy.unt
 """
 
 from samestep.core.entries import StateCheck, StateSource, View
-from samestep.core.errors import Exit
+from samestep.core.errors import Cause, Exit
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.leader.integrity.proofs import fork_command
 from samestep.protocol.leader.recovery.carried import needs_no_checkpoint
@@ -93,12 +93,13 @@ class Stopping:
                 "the one that the job had. Use the program, arguments and files that ran those "
                 f"steps. {fork_command(policy.until)} does so if the job has kept them, and "
                 "otherwise names the nearest steps that need no such proof",
+                Cause.UNRECORDED,
             )
         if tally.step == self.saved:
             self._saved_state = state_check(tally, term.history)
         is_vouched = self._saved_state and self._saved_state.whole == policy.until_state
         if self.closes and self.saved is not None and not is_vouched:
-            raise MustHalt(Exit.NOT_REPRODUCIBLE, other_state(self.saved))
+            raise MustHalt(Exit.NOT_REPRODUCIBLE, other_state(self.saved), Cause.OTHER_STATE)
 
     def _is_provable(self, step: int) -> bool:
         """The step before a stop gets a checkpoint, unless it was a replay.
