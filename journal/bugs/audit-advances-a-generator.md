@@ -9,7 +9,7 @@ If the value changes at an audited step, the job exits 4 instead, or suspects a 
 
 A later independent test did the same with a count that begins at step 2.
 
-**Fix.** `state/outside/foresight/tallies.py` reads, before the first step, what the step function adds to and reads back. With such a *tally* no slot is audited, and the log says so.
+**Fix.** `state/outside/foresight/tallies.py` reads, before the first step, what the step function adds to and reads back. With such a *tally* no slot is audited, and a job that has asked for audits [exits 2](program-turns-asked-audits-off.md).
 
 **Cost.** The job loses its audits even if the line that adds never runs. Undoing a repeat's changes was not built: undoing only a part of a cache would break a correct program.
 

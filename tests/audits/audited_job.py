@@ -137,6 +137,41 @@ def counting():
     return weights
 
 
+def listing():
+    def slot(part):
+        seen.append(part.step)
+        return {"grad": gradient(part, weights)}
+
+    weights, seen = np.ones(args.length, "f4"), []
+    with join({"w": weights}) as job:
+        for _, total in job.map_reduce(slot):
+            weights -= np.float32(1e-3) * total["grad"]
+    Path(f"seen-{os.getpid()}").write_text(repr(seen))
+    return weights
+
+
+def late():
+    """The gradients follow a result, to which only some slots may have contributed."""
+
+    def body(step):
+        for part in step.parts:
+            if args.kind == "late" or part.slot == 0:
+                part.contribute("count", 1, group=None if args.kind == "late" else first)
+        if args.kind == "late":
+            step.result("count")
+        elif any(part.slot == 0 for part in step.parts):
+            step.result("count", group=first)
+        for part in step.parts:
+            part.contribute("grad", gradient(part, weights))
+        return step.result("grad")
+
+    weights, first = np.ones(args.length, "f4"), samestep.Group("first", [0])
+    with join({"w": weights}) as job:
+        for _, total in job.steps(body):
+            weights -= np.float32(1e-3) * total
+    return weights
+
+
 def in_jax():
     import jax
 
@@ -212,5 +247,5 @@ def in_trainer():
 
 machine = own_machine(os.getpid())
 kinds = {"plain": plain, "sharded": sharded, "staged": staged, "jax": in_jax, "trainer": in_trainer}
-kinds["counting"] = counting
+kinds |= {"counting": counting, "listing": listing, "late": late, "later": late}
 print("RESULT", hashlib.sha256(kinds.get(args.kind, in_torch)().tobytes()).hexdigest())

@@ -8,6 +8,7 @@ import pytest
 
 from samestep.core.entries import Commit, Doubt, Finding, Grounds, View
 from samestep.postmortem.ledger_reader import LedgerReader
+from tests.interface.small_jobs import write
 
 pytestmark = pytest.mark.slow
 SCRIPT = Path(__file__).with_name("audited_job.py")
@@ -95,11 +96,42 @@ def test_an_audit_spoils_no_returned_buffer_and_repeats_nothing_after_a_result(s
     assert not run.blamed and run.results == unaudited(shell, "staged")
 
 
-def test_a_step_function_whose_counter_the_loop_reads_is_not_repeated(shell):
-    arguments = "counting", "--factor=1e6 if step == 10 else 1"
-    run = Run(shell, *arguments, options=("--audit", 0.2))
+@pytest.mark.parametrize("share", [0.01, 1])
+@pytest.mark.parametrize(("kind", "name"), [("counting", "made"), ("listing", "seen")])
+def test_audits_of_a_step_function_that_keeps_data_are_refused(shell, kind, name, share):
+    run = Run(shell, kind, options=("--audit", share), codes=[2])
+    assert f"step function changes `{name}`" in run.err and not run.entries(Commit)
+
+
+def test_a_step_function_that_keeps_data_is_not_repeated_by_default(shell):
+    arguments = "listing", "--balance", "--steps=120", "--factor=1e6 if step == 10 else 1"
+    run = Run(shell, *arguments)
     assert run.results == unaudited(shell, *arguments)
-    assert "no slot is audited, since the step function changes `made`" in run.err
+    assert "no slot is audited, since the step function changes `seen`" in run.err
+
+
+@pytest.mark.parametrize("kind", ["late", "later"])
+def test_audits_of_gradients_that_follow_a_result_are_refused(shell, kind):
+    run = Run(shell, kind, options=ALL, codes=[2])
+    assert "after it has waited for a result" in run.err and not run.entries(Commit)
+
+
+def test_a_repeat_that_fails_once_is_made_again(shell):
+    fault = "--factor=1 / (not (step == 5 and slot // 2 != first_rank and once()))"
+    run = Run(shell, "plain", fault, options=ALL)
+    assert run.doubts == [(5, Cause.UNCHECKED)] and run.passed[5] == (2, 2, 2)
+    assert run.results == unaudited(shell, "plain")
+
+
+def test_a_job_that_comes_down_to_one_machine_says_that_its_audits_end(shell):
+    write(shell, loop="once('began')", steps=10**7)
+    options = "--dir", "run", "--coordinators", 1, "--machines", 2, *ALL, *UNTIMED
+    job = shell.start("run", *options, "train.py")
+    shell.until(lambda: (shell.folder / "began").exists())
+    shell.run("resize", "--dir", "run", "--machines", 1)
+    shell.until(lambda: "--audit does nothing" in job.err)
+    shell.run("stop", "--dir", "run")
+    job.ends_with(75)
 
 
 def test_a_wrong_auditor_is_blamed_and_not_the_holder(shell):
@@ -211,10 +243,12 @@ def test_a_program_whose_bits_depend_on_the_process_gets_no_machine_blamed(shell
     assert "did not single out" in run.err and not run.blamed
 
 
-def test_a_slot_that_only_its_own_rank_can_compute_is_not_counted_as_audited(shell):
-    run = Run(shell, "sharded", "--factor={first_rank: 1}[slot // 2]", options=ALL)
-    assert set(run.passed.values()) == {(0, 0, 0)} and not run.doubts
-    assert run.results == unaudited(shell, "sharded")
+@pytest.mark.parametrize(("kind", "share"), [("sharded", 1), ("plain", 0.2)])
+def test_audits_of_a_slot_that_only_its_own_rank_can_compute_are_refused(shell, kind, share):
+    factor = "--factor={first_rank: 1}[0] if slot == 0 else 1"
+    run = Run(shell, kind, factor, options=("--audit", share), codes=[2])
+    assert "slot 0" in run.err and "KeyError: 0" in run.err
+    assert len(run.entries(Commit)) == run.doubts[0][0] and not run.blamed
 
 
 @pytest.mark.parametrize("kind", ["plain", "sharded"])

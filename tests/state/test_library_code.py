@@ -73,8 +73,9 @@ def test_no_audit_advances_its_count(shell, library, case):
     before, call = COUNTS[case]
     body = f"\ngradient = lambda part: dict(g=np.ones(2) * (1 + ({call} > 12)))"
     write(shell, before=library + before + body)
-    audited = run(shell, "--machines", 4, "--audit", 1, workers=1)
-    assert result(audited) == 12 and "no slot is audited" in audited.err
+    audited = run(shell, "--machines", 4, "--audit", 1, workers=1, code=2)
+    assert "the step function changes" in audited.err
+    assert result(run(shell, "--machines", 4, workers=1)) == 12
 
 
 BEHIND_A_COUNT = "k += 1\nif k % 2: x = [unlisted.{}]\nsee(k, x)"

@@ -75,6 +75,6 @@ gradient = lambda part: {"g": np.ones(2) * next(calls)}
 @pytest.mark.parametrize("before", [LATE_COUNT, GENERATOR], ids=["a count", "a generator"])
 def test_no_audit_advances_a_tally(shell, before):
     write(shell, before=before)
-    audited = run(shell, "--machines", 4, "--audit", 1, workers=1)
-    assert result(audited) == 12
-    assert "no slot is audited, since the step function changes `calls`" in audited.err
+    audited = run(shell, "--machines", 4, "--audit", 1, workers=1, code=2)
+    assert "the step function changes `calls`" in audited.err
+    assert result(run(shell, "--machines", 4, workers=1)) == 12

@@ -493,6 +493,7 @@ class Grounds(StrEnum):
     SPIKE = "its sums were far above recent ones"
     FLAG = "the program asked for that"
     DISPUTE = "two machines differed on a slot"
+    UNCHECKED = "another machine could not repeat a slot"
 
 
 class Doubt(Record, frozen=True, tag=24):

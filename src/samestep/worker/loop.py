@@ -388,10 +388,10 @@ class Loop:
         layout = self._state.layout() if thorough or saves or is_early_warning else {}
         if go.assignment.action is Action.RUN:
             self_check.begin_body()
-            run.handed_over, run.is_by_step = self_check.handed_over, self.is_by_step
+            run.is_by_step = self.is_by_step
             if self.is_by_step and not self._sharded:  # A sharded donor's run is dropped.
                 session.shifts.begin_body(self._state.values, lambda: session.snapshot(step.number))
-            if go.assignment.duty and not run.handed_over:
+            if go.assignment.duty and not self_check.handed_over:
                 self._repeat(body, run, go.assignment.duty.repeated)
             value = self._run_body(body, step, run)
             work = run.work if 0 in run.held.slots else None
@@ -411,6 +411,8 @@ class Loop:
         def computed() -> bool:
             return go.assignment.action is Action.RUN and self._has_records(run)
 
+        if go.assignment.action is Action.RUN:
+            run.handed_over = self_check.handed_over
         proof = work.digests if work else None
         findings = self_check.findings(now, proof, computed=computed, gaps=go.gaps)
         if go.self_test and would_spoil_a_file():
@@ -447,12 +449,12 @@ class Loop:
                 rank = bisect_right(
                     ranks, slot, key=lambda x: cut(task.slots, task.world_size, x).stop
                 )
-            if self._run_as(body, run := Repeat(session, real, rank, slot)):
-                real.repeated += run.opinions.finish(is_own=False)
+            run = Repeat(session, real, rank, slot)
+            run.report(self._run_as(body, run))
             session.waited_s = waited_s + time.perf_counter() - began
 
-    def _run_as(self, body: Body, run: StandIn) -> bool:
-        """Returns False if the body fails, since the program may have only its own rank's data."""
+    def _run_as(self, body: Body, run: StandIn) -> Exception | None:
+        """Returns what the body raises, since the program may have only its own rank's data."""
         own_rank, self.rank = self.rank, run.assignment.rank
         try:
             with suppress(OutOfReach):
@@ -460,14 +462,14 @@ class Loop:
             run.end_packs()
         except JobFailed:
             raise
-        except Exception:
-            return False
+        except Exception as error:
+            return error
         finally:
             self.rank = own_rank
             run.release()
             if self._sharded:
                 self._sharded.forget(run)
-        return True
+        return None
 
     def _stand_in(self, body: Body, real: BodyRun, rank: int) -> Work:
         """What `rank` contributes to this step, as this worker computes it.
@@ -477,7 +479,7 @@ class Loop:
         """
         run = StandIn(self._session, real, rank)
         is_empty = self._has_records(real) and not self._has_records(run)  # A short last batch.
-        if not self._run_as(body, run) or is_empty:
+        if self._run_as(body, run) is not None or is_empty:
             run.sent.fail(self.rank)
         return run.sent
 

@@ -35,3 +35,4 @@ class Report(Record, frozen=True):
     # What the step function changes and the loop uses. A repeat could then change the model.
     handed_over: tuple[str, ...] = ()
     is_by_step: bool = False  # The program's function takes a whole step, so it could count them.
+    errors: dict[int, str] = field(default_factory=dict)  # By slot, what its repeat has raised.

@@ -185,7 +185,8 @@ class Attempt:
             names = max((each.handed_over for each in reports), default=())
             by_step = any(each.is_by_step for each in reports)
             if self.gauge.is_on or is_flagged:
-                report = Report(opinions, is_flagged, self.gauge.squares, names, by_step)
+                errors = {slot: why for each in reports for slot, why in each.errors.items()}
+                report = Report(opinions, is_flagged, self.gauge.squares, names, by_step, errors)
                 own.audits[self.layout.place] = report
         own.delivered = self._local_workers.delivered
         own.lagging = any(x.absent and x.step is not None for x in self._local_workers.all)

@@ -1,9 +1,11 @@
 """A further run of the body, with one slot of another machine, for an audit."""
 
+import traceback
 from typing import Any
 
 from numpy.typing import NDArray
 
+from samestep.core.entries import Opinion
 from samestep.core.reduce.spec import Name, Op, Spec
 from samestep.state.tensors import as_array, view_of
 from samestep.transport.memory import Bytes
@@ -22,7 +24,14 @@ class Repeat(StandIn):
 
     def __init__(self, session: Session, real: BodyRun, rank: int, slot: int) -> None:
         super().__init__(session, real, rank, slot)
-        self.opinions = Opinions(((slot, slot + 1),))
+        self.opinions, self._slot = Opinions(((slot, slot + 1),)), slot
+
+    def report(self, error: Exception | None) -> None:
+        """An empty opinion tells the leader that the slot was tried, and in vain."""
+        found = self.opinions.finish(is_own=False) if error is None else []
+        self._real.repeated += found or [Opinion(self._slot, False, {})]
+        if error is not None:
+            self._real.errors[self._slot] = _one_line(error)
 
     def contribute(
         self,
@@ -48,3 +57,9 @@ class Repeat(StandIn):
 
     def wait_for(self, name: Name) -> None:
         raise OutOfReach
+
+
+def _one_line(error: Exception) -> str:
+    last = traceback.extract_tb(error.__traceback__)[-1]
+    what = traceback.format_exception_only(error)[0].strip().partition("\n")[0]
+    return ascii(f"{what:.300}, at {last.filename}:{last.lineno}")[1:-1]

@@ -95,6 +95,7 @@ class BodyRun:
         self.is_flagged = False  # See `Report`.
         self.handed_over: tuple[str, ...] = ()  # Likewise.
         self.is_by_step = False  # Likewise.
+        self.errors: dict[int, str] = {}  # Likewise.
         self._session, self._number = session, go.run
         self._lock = threading.RLock()
         self._threads, self._news = threads.Threads(), threading.Condition(self._lock)
@@ -314,7 +315,9 @@ class BodyRun:
             self._buffers.clear()
             read_us, compute_us = round(self.read_s * 1e6), round((busy_s - self.read_s) * 1e6)
             opinions = (*self.opinions.finish(is_own=True), *self.repeated)
-            found = Report(opinions, self.is_flagged, {}, self.handed_over, self.is_by_step)
+            found = Report(
+                opinions, self.is_flagged, {}, self.handed_over, self.is_by_step, self.errors
+            )
             report = found if found != _NO_NEWS else None
             self._session.queue(Done(self._number, findings, read_us, compute_us, report))
             while not isinstance(self._receive(), Committed):

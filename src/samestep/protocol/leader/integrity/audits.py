@@ -6,6 +6,9 @@
     two opinions that differ            a `Doubt`           with every slot on three
     in that retry, an outvoted machine  a `Finding`         on two, once `suspects` lets it
     in that retry, no clear majority    a halt
+    a repeat that `--audit` asked for,
+      and that failed or fell short     a `Doubt`           with every slot on two machines
+    the same in that retry              a halt, for the program prevents audits
 
 A replayed step whose sums are not the ledger's is also run again with every slot on three machines,
 once, since the ledger cannot say whose slot was wrong.
@@ -57,11 +60,9 @@ class Audits:
         self._term, self._view, self._record = term, view, term.history.audits
         self._world_size, self._has_warned = view.world_size, False
         self._is_by_step = False  # See `Report`. It is known from the view's first votes on.
-        if (
-            term.roster.policy.audit
-            and not view.machines[1:]
-            and view.source is not StateSource.LIVE
-        ):
+        had_others = any(each.machines[1:] for each in [*term.history.recent_views][-2:])
+        is_news = had_others or view.source is not StateSource.LIVE
+        if term.roster.policy.audit and not (view.machines[1:] or view.stands_for) and is_news:
             term.port.warn("--audit does nothing while the job has only one machine")
 
     def order(self, step: int, *, is_busy: bool) -> Audit | None:
@@ -96,9 +97,11 @@ class Audits:
         if not is_new or tally.dispute or not (tally.audits or record.doubt):
             return None
         self._is_by_step |= any(each.is_by_step for each in tally.audits.values())
+        if self._is_asked and (names := _handed_over(tally)):
+            raise _prevented(_changes(names))
         slots = self._opinions(tally)
         if record.doubt and record.is_disputed:
-            return self._decide(tally, record.doubt, slots)
+            return self._decide(tally, record.doubt, slots) or self._shortfall(tally, slots)
         disputed = [x for x in slots.values() if verdicts.first_difference(x) is not None]
         if disputed and len(self._view.machines) < 3:
             raise self._halt(disputed[0], " The job has no third machine to tell which is right.")
@@ -108,7 +111,16 @@ class Audits:
         is_checked = record.doubt or (term.directive.audit and term.directive.audit.is_whole)
         if not is_checked and len(tally.machines) > 1 and (cause := self._oddness(tally)):
             return Doubt(tally.step, cause, _digest(tally), term.port.date())
-        return None
+        return self._shortfall(tally, slots)
+
+    def _shortfall(self, tally: Tally, slots: dict[int, list[Said]]) -> Doubt | None:
+        """A repeat may fail once for a passing cause, such as a read, or a faulty machine."""
+        unchecked = verdicts.unchecked(slots, is_by_step=self._is_by_step)
+        if not (unchecked and self._is_asked):
+            return None
+        if not (self._record.doubt and self._record.doubt.cause is Cause.UNCHECKED):
+            return Doubt(tally.step, Cause.UNCHECKED, _digest(tally), self._term.port.date())
+        raise _prevented(_why_unchecked(tally, unchecked[0]))
 
     def stamped(self, commit: Commit, tally: Tally) -> Commit:
         """The commit, with what the step's audit has shown."""
@@ -127,10 +139,7 @@ class Audits:
             audited = replace(audited, passed=tuple(passed[each] for each in machines))
         if audit.repeats and not self._has_warned and (names := _handed_over(tally)):
             self._has_warned = True
-            self._term.port.warn(
-                f"no slot is audited, since the step function changes {listed(names)}, which it "
-                "or the loop uses. Return what the loop needs instead, and count by `part.step`"
-            )
+            self._term.port.warn(f"no slot is audited, since {_changes(names)}")
         if (doubt := record.doubt) and doubt.digest not in (None, commit.digest):
             self._term.port.warn(
                 f"step {commit.step} was computed again, since {doubt.cause}, and came out "
@@ -146,6 +155,10 @@ class Audits:
     def _is_barred(self) -> bool:
         policy = self._term.roster.policy
         return policy.audit == 0 or policy.recover is Recover.ORIGIN or not self._view.machines[1:]
+
+    @property
+    def _is_asked(self) -> bool:
+        return bool(self._term.roster.policy.audit) and not self._is_barred
 
     @property
     def _fraction(self) -> float:
@@ -274,6 +287,32 @@ def extra_s(term: Term) -> float:
 
 def _handed_over(tally: Tally) -> tuple[str, ...]:
     return max((each.handed_over for each in tally.audits.values()), default=())
+
+
+def _changes(names: tuple[str, ...]) -> str:
+    return (
+        f"the step function changes {listed(names)}, which it or the loop uses, and an audit would "
+        "change that again. Return what the loop needs instead, and count by `part.step`"
+    )
+
+
+def _why_unchecked(tally: Tally, slot: int) -> str:
+    where = f"slot {slot} of step {tally.step}"
+    for report in tally.audits.values():
+        if slot in report.errors:
+            return (
+                f"the step function failed when another machine computed {where} "
+                f"({report.errors[slot]}). Let every worker be able to compute any slot"
+            )
+    return (
+        f"the step function contributes most of {where} only after it has waited for a result, or "
+        "only on the slot's own worker, and no audit can repeat that. Contribute the gradients "
+        "before the first `step.result`, and scale them afterwards"
+    )
+
+
+def _prevented(why: str) -> MustHalt:
+    return MustHalt(Exit.USAGE, f"--audit cannot check this program: {why}. Or drop --audit")
 
 
 def _digest(tally: Tally) -> int:

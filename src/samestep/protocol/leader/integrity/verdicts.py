@@ -43,12 +43,34 @@ def first_difference(said: Sequence[Said]) -> int | None:
 
 def has_passed(said: Sequence[Said]) -> Machine | None:
     """The slot's holder, if another machine has given the same for at least half of its bytes."""
-    for holder, own in said:
-        others = {stage for machine, each in said if machine != holder for stage in each.stages}
-        shared = max(others & own.stages.keys(), default=0)
-        if own.is_own and 2 * shared >= max(own.stages) and first_difference(said) is None:
-            return holder
-    return None
+    holder = next((machine for machine, opinion in said if opinion.is_own), None)
+    if holder is None or first_difference(said) is not None:
+        return None
+    compared, given = _sizes(said)
+    return holder if 2 * compared >= given else None
+
+
+def unchecked(slots: dict[int, list[Said]], *, is_by_step: bool) -> list[int]:
+    """The slots that were repeated to no avail, since nothing of their two runs could be compared.
+
+    A function of whole steps may also give most of its bytes after a wait. Those are weighed
+    against the largest slot, since an empty one gives few before it.
+    """
+    tried = {x: said for x, said in slots.items() if len({each.is_own for _, each in said}) > 1}
+    sizes = {slot: _sizes(said) for slot, said in tried.items()}
+    largest = max((given for _, given in sizes.values()), default=0)
+    return [
+        slot
+        for slot, (compared, given) in sizes.items()
+        if not compared or (is_by_step and 2 * (given - compared) > largest)
+    ]
+
+
+def _sizes(said: Sequence[Said]) -> tuple[int, int]:
+    """The last stage that the holder shares with another machine, and the last of all its own."""
+    holder, own = next(each for each in said if each[1].is_own)
+    others = {stage for machine, each in said if machine != holder for stage in each.stages}
+    return max(others & own.stages.keys(), default=0), max(own.stages)
 
 
 def weigh(now: dict[int, list[Said]], before: dict[int, list[Said]]) -> Verdict:
