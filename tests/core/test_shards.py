@@ -2,7 +2,9 @@
 
 import math
 import random
+import sys
 from collections import Counter, defaultdict
+from contextlib import contextmanager
 from itertools import count
 
 import ml_dtypes
@@ -149,6 +151,38 @@ def test_long_churn_leaves_few_copysets_and_moves_little(zones):
         goes = len(pool) == 32 or (len(pool) > 22 and draw.random() < 0.5)
         pool = draw.sample(pool, len(pool) - 1) if goes else pool + machines(1, fewest)
     assert moved <= 1.25 * least
+
+
+@contextmanager
+def at_most_lines(limit):
+    lines, before = count(), sys.gettrace()
+
+    def trace(*_):
+        assert next(lines) < limit, "too much work"
+        return trace
+
+    sys.settrace(trace)
+    try:
+        yield
+    finally:
+        sys.settrace(before)
+
+
+@pytest.mark.parametrize("lengths", [LENGTHS, LENGTHS[:128]], ids=["many", "few"])
+@pytest.mark.parametrize(
+    ("size", "gone", "come", "zones"),
+    [(1000, 1, 0, "a"), (1000, 500, 0, "abc"), (1000, 900, 900, "ab"), (100, 0, 900, "abc")],
+)
+def test_the_work_grows_with_the_machines_and_not_with_their_pairs(
+    lengths, size, gone, come, zones
+):
+    old = machines(size, zones)
+    first = place(dict(enumerate(old)), 3, lengths)
+    pool = random.Random(gone).sample(old, size - gone) + machines(come, zones)
+    had = stock_of(first, old)
+    with at_most_lines(3000 * (len(pool) + len(lengths))):
+        placement = place(dict(enumerate(pool)), 3, lengths, (first, old), had)
+    assert {len(set(places)) for places in holders(placement)} == {3}
 
 
 def by_pairs(values):

@@ -8,6 +8,7 @@ journal/placement.md.
 
 from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
+from heapq import heapreplace
 
 from samestep.core.entries import Machine, Placement
 from samestep.core.shards.mending import Copyset, mended
@@ -57,10 +58,10 @@ def _in_circles(zones: Mapping[int, str], copies: int, lengths: Sequence[int]) -
         turns[place] = (seen[zone] + 0.5) / sizes[zone], zone
         seen[zone] += 1
     seats, last = sorted(zones, key=turns.__getitem__), max(len(zones) // copies - 1, 0) * copies
-    loads, sets = [0] * len(seats), dict[int, Copyset]()
+    loads, sets = [(0, seat) for seat in range(len(seats))], dict[int, Copyset]()
     for piece in _longest_first(lengths):
-        seat = loads.index(min(loads))
-        loads[seat] += lengths[piece]
+        load, seat = loads[0]
+        heapreplace(loads, (load + lengths[piece], seat))
         first = min(seat - seat % copies, last)
         circle = seats[first:] if first == last else seats[first : first + copies]
         sets[piece] = frozenset(circle[(seat - first + x) % len(circle)] for x in range(copies))
