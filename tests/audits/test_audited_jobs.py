@@ -119,7 +119,7 @@ def test_audits_of_gradients_that_follow_a_result_are_refused(shell, kind):
 def test_a_repeat_that_fails_once_is_made_again(shell):
     fault = "--factor=1 / (not (step == 5 and slot // 2 != first_rank and once()))"
     run = Run(shell, "plain", fault, options=ALL)
-    assert run.doubts == [(5, Cause.UNCHECKED)] and run.passed[5] == (2, 2, 2)
+    assert run.doubts == [(5, Grounds.UNCHECKED)] and run.passed[5] == (2, 2, 2)
     assert run.results == unaudited(shell, "plain")
 
 

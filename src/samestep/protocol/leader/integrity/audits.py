@@ -118,8 +118,8 @@ class Audits:
         unchecked = verdicts.unchecked(slots, is_by_step=self._is_by_step)
         if not (unchecked and self._is_asked):
             return None
-        if not (self._record.doubt and self._record.doubt.cause is Cause.UNCHECKED):
-            return Doubt(tally.step, Cause.UNCHECKED, _digest(tally), self._term.port.date())
+        if not (self._record.doubt and self._record.doubt.cause is Grounds.UNCHECKED):
+            return Doubt(tally.step, Grounds.UNCHECKED, _digest(tally), self._term.port.date())
         raise _prevented(_why_unchecked(tally, unchecked[0]))
 
     def stamped(self, commit: Commit, tally: Tally) -> Commit:
