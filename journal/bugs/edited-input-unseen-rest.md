@@ -12,4 +12,4 @@
 
 **Cost.** A start digests more files. If another program rewrites one of them, the next new worker stops the job by name.
 
-**What is left.** Another small text that a library reads far away is still not watched, since it may be a credential.
+**What is left.** Another small text that a library reads far away may be a credential, so its edit [restarts all workers](small-input-edited-unseen.md) and stops nothing.

@@ -18,6 +18,7 @@ from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History, edited_files, edited_inputs, unlike_settings
 
 _MAX_NAMED = 5
+READ_ALIKE = "has changed, so all workers start again, to read it alike"
 
 
 class Agreement:

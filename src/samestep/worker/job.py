@@ -121,7 +121,8 @@ class Job:
             raise UsageError("a program may call `samestep.join` only once")
         self._session, self._limit, self._forms = link, start.limit, state.forms
         link.state = state
-        link.queue(Joined(start, own_files().edition(), first_rank.as_read(), (*retry.loaded,)))
+        read = (*retry.loaded,), (*own_files().stamps.items(),)
+        link.queue(Joined(start, own_files().edition(), first_rank.as_read(), *read))
         admit, snapshot = link.receive()
         assert isinstance(admit, Admit)
         for remark in overlaps(corpus) if admit.rank == 0 else ():

@@ -134,6 +134,9 @@ class Joined(Record, frozen=True, tag=True):
     edition: tuple[SourceFile, ...] = ()  # The files of `start.code`, for its agent to keep.
     read_rank: int | None = None  # RANK, if the program has read it.
     manifests: tuple[str, ...] = ()  # See `retry.loaded`.
+    # The other files that it has read, each with a digest of its size and time, never its content.
+    # That is zero if the file is as it was at the launch.
+    stamps: tuple[tuple[str, int], ...] = ()
 
 
 class ReadRank(Record, frozen=True, tag=True):

@@ -7,7 +7,7 @@ from samestep.core.entries import Entry, Policy, Recover, Start, StateSource, Tr
 from samestep.core.errors import Cause, Exit
 from samestep.core.keepers import WITNESS, Keepers
 from samestep.core.reduce.spec import spell
-from samestep.protocol.agreement import changes
+from samestep.protocol.agreement import READ_ALIKE, changes
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History
 from samestep.protocol.leader.integrity.proofs import rank_to_restart
@@ -110,6 +110,8 @@ def _about_entry(history: History, entry: Entry) -> Iterator[str]:
             f"the job goes on from step {entry.start} while new workers start. They run no "
             "pass until they have the state, so what only their ranks do there is missing"
         )
+    if isinstance(entry, View) and READ_ALIKE in entry.reason:
+        yield entry.reason
     match entry:
         case Start():
             if found := changes(history):

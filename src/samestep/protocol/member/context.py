@@ -12,6 +12,7 @@ from samestep.protocol.member.delivery import RowRelay
 from samestep.protocol.member.evaluations import EvaluationRelay
 from samestep.protocol.member.gathering import Gathering
 from samestep.protocol.member.local_workers import LocalWorkers
+from samestep.protocol.member.loose_inputs import LooseInputs
 from samestep.protocol.member.meeting import Meetings
 from samestep.protocol.member.shards.moves import Moves
 from samestep.protocol.member.shards.pieces import Pieces
@@ -26,6 +27,7 @@ class Context:
         self.assignments = Assignments(port, self.local_workers)
         self.meetings = Meetings(port, self.local_workers)
         self.evaluations = EvaluationRelay(port, self.local_workers, me.id)
+        self.loose_inputs = LooseInputs()
         self.barriers = Barriers(port, self.local_workers, lambda: self.directive.step)
         self.rows = RowRelay(port, self.local_workers)
         self.pieces, self.swarm = Pieces(), Swarm(port, me)

@@ -161,6 +161,7 @@ class Directives:
         elif self._heartbeats.failure is None:
             ranks = ranks_by_place(view)[place]
             context.local_workers.arrange(view, ranks, step, continuous=continuous)
+            context.loose_inputs.enter(view, context.local_workers.all)
             if lost := context.local_workers.cut_short:  # Only a view can put that in the ledger.
                 self._heartbeats.abort(f"rank {spell(lost)} was replaced as the view changed")
             elif any(x.rank == view.survivor and x.step is None for x in context.local_workers.all):

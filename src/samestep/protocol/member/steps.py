@@ -10,6 +10,7 @@ from samestep.core.messages.agents import Action, Findings
 from samestep.core.messages.shards import DropRun
 from samestep.core.messages.workers import Committed
 from samestep.core.reduce.spec import Name
+from samestep.protocol.agreement import READ_ALIKE
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.layout import MachineLayout, among_contributors, contributors
 from samestep.protocol.member.assignments import WouldRepeat
@@ -103,6 +104,11 @@ class Steps:
         view, directive = context.view, context.directive
         if view is None or directive.action is Action.WAIT:
             return
+        if context.place is not None and (
+            name := context.loose_inputs.changed(context.local_workers.all)
+        ):
+            context.local_workers.rewind = True
+            heartbeats.abort(f"{name} {READ_ALIKE}")
         if heartbeats.trouble or heartbeats.failure:
             return
         if context.place is None and context.step != directive.step:

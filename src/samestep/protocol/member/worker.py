@@ -96,6 +96,7 @@ class Worker:
         self.start: Start | None = None  # What it passed to `join`.
         self.edition: tuple[SourceFile, ...] = ()  # Its files, until the job has accepted them.
         self.read_rank: int | None = None  # See `Joined`.
+        self.stamps: dict[str, int] = {}  # See `Joined`.
         self.step: int | None = None  # The step whose state it has, once it is admitted.
         self.since: int | None = None  # The step at which it was admitted.
         self.ranked_since: int | None = None  # That, or the step at which its rank last changed.

@@ -234,6 +234,7 @@ class WorkerRouter:
     def _joined(self, worker: Worker, message: Joined) -> None:
         first, start, context = self._local_workers.start is None, message.start, self._context
         worker.edition, worker.read_rank = message.edition, message.read_rank
+        worker.stamps.update(message.stamps)
         try:
             self._local_workers.joined(worker, start)
             require_unaltered(start, start.altered, context.directive.written, context.me)

@@ -30,7 +30,8 @@ class OwnFiles(NamedTuple):
     inputs: dict[str, int]
     altered: dict[str, int]
     texts: dict[tuple[str, str], bytes]  # By module and path.
-    input_texts: tuple[bytes, ...] = ()
+    input_texts: tuple[bytes, ...]
+    stamps: dict[str, int]
 
     def edition(self) -> tuple[SourceFile, ...]:
         """The files of `code`."""
@@ -49,7 +50,8 @@ def own_files() -> OwnFiles:
         reached = files.joined()
         code = reached | files.code
         altered, modules = dict(files.altered), dict(files.texts)
-        return OwnFiles(reached, code, files.inputs, altered, modules, files.input_texts())
+        read = files.input_texts(), files.stamps()
+        return OwnFiles(reached, code, files.inputs, altered, modules, *read)
     found: dict[str, int] = {}  # There is no launcher, so Python has read the files itself.
     texts: dict[tuple[str, str], bytes] = {}
     for name, module in list(sys.modules.items()):
@@ -58,7 +60,7 @@ def own_files() -> OwnFiles:
             with suppress(OSError):
                 source = texts[name, os.path.abspath(path)] = Path(path).read_bytes()
                 found |= digested(name, path, source)
-    return OwnFiles(found, found, {}, {}, texts)
+    return OwnFiles(found, found, {}, {}, texts, (), {})
 
 
 def started_as() -> tuple[tuple[str, ...], str]:

@@ -4,6 +4,7 @@ A module is copied at the launch, or else when it is first imported, and all wor
 But a file that the program itself has written is meant to be read as it is. Other files that are
 read before `join`, such as settings, cannot be given from a copy, so an edit of one is refused.
 But a text that changed while the program's subprocess ran is given as it was, where that can be.
+A file that a library reads elsewhere may be a credential, so it is known only by a stamp.
 This module imports only the standard library. See journal/one-program.md.
 """
 
@@ -11,6 +12,7 @@ import io
 import os
 import re
 import sys
+import time
 from collections import Counter, deque
 from collections.abc import Callable
 from contextlib import suppress
@@ -59,6 +61,8 @@ class Files:
         self.texts: dict[tuple[str, str], bytes] = {}  # All that have a digest, by module and path.
         self.inputs: dict[str, int] = {}
         self.altered: dict[str, int] = {}  # See `Start`.
+        self._stamps: dict[str, int] = {}  # By path. See `Joined`.
+        self._began_at = 0.0
         self._sources, self._script, self._package = sources, script, package
         self._directory, self._named = os.getcwd(), set(map(os.path.abspath, arguments))
         self._input_paths: dict[str, set[str]] = {}
@@ -96,6 +100,7 @@ class Files:
             if event in ("open", "os.rename") and not isinstance(arguments[0], int):
                 opens.ignore_next()
 
+        self._began_at = time.time()
         self._sources.catch_up()
         if self._sources.earlier:
             earlier_inputs.serve(self._earlier_content)
@@ -168,6 +173,15 @@ class Files:
             names = (*(x for x in paths if paths[x] & written), *islice(unnamed, _MOST_NAMED))
             self._written_inputs = len(written), tuple(dict.fromkeys(names))
         return self._written_inputs[1]
+
+    def stamps(self) -> dict[str, int]:
+        """Of the files that were read before `join`, and are neither inputs nor its own work."""
+        sources = self._sources
+        return {
+            self._name(path): stamp
+            for path, stamp in self._stamps.items()
+            if not (_paths_to(path) & sources.written or opens.identity(path) in sources.made)
+        }
 
     def input_texts(self) -> tuple[bytes, ...]:
         return tuple(x for path, x in self._first_texts.items() if self._name(path) in self.inputs)
@@ -254,6 +268,17 @@ class Files:
             and (path.endswith(_TABLES) or not _is_text(path))
         ):
             self._note_input(path, as_of)
+        elif path not in self._stamps:
+            self._stamps[path] = self._stamp(path, as_of)
+
+    def _stamp(self, path: str, as_of: int | None) -> int:
+        status, sources = os.stat(path), self._sources
+        facts = as_of or status.st_mtime_ns, status.st_size, status.st_ino
+        stamp = _digest(repr(facts).encode())
+        # One that is newer than its first reader is the answer of a tool which that has run.
+        is_altered = sources.launched_at < status.st_ctime < self._began_at - _TICK_S
+        at_launch = sources.first_input(path, "stamp", 0 if is_altered else stamp)
+        return 0 if stamp == at_launch else stamp
 
     def _is_spelled(self, path: str) -> bool:
         """Whether the program or its arguments name this file, or its folder below the top."""
