@@ -39,7 +39,7 @@ test-slow: collected
 	$(BIN)/pytest -m slow $(MANY)
 
 test-all: collected
-	$(BIN)/pytest -m '' $(MANY)
+	$(BIN)/pytest -m '' --ratchet whole $(MANY)
 
 # Every test file that names torch, on the lowest version that the package allows. That takes 6 GB.
 # The released runs are left out, since only the torch that made them gives their bits.

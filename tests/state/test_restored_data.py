@@ -20,6 +20,7 @@ from samestep.state.outside.carried import Carried
 from samestep.state.outside.preamble import Preamble
 from samestep.state.state import State
 from samestep.worker.function_digests import reached_by
+from tests.ratchet import verdicts
 
 HEAD = """
 import argparse, array, collections, copy, dataclasses, datetime, decimal, enum, fractions
@@ -96,8 +97,11 @@ class Program:
         exec(compile(JOB, "<job>", "exec"), ours)
         names |= {"join": ours.pop("Job"), "see": ours["see"]}
         del ours
+        text = self._path.read_text()
         with ThreadPoolExecutor(1) as apart:  # Or each search would read this module's tables too.
-            apart.submit(runpy.run_path, os.fspath(self._path), names, "__main__").result()
+            ended = apart.submit(runpy.run_path, os.fspath(self._path), names, "__main__")
+        verdicts.note(run, text, parent, saved is not None, ended.exception())
+        ended.result()
         return run
 
     def assert_resumes(self):
