@@ -8,6 +8,8 @@ from pathlib import Path
 
 import pytest
 
+from samestep.storage.run_files import RunFiles
+
 pytestmark = pytest.mark.slow
 RELEASED = Path(__file__).with_name("released")
 
@@ -288,3 +290,23 @@ def test_each_launched_host_can_replay_the_steps_before_an_edit(shell, apart):
     launch(1, [(0, 1), (8, 5)], "--coordinators", 3, code=0)
     for disk in "disk0", "disk1", "disk2":
         assert "gave the bits" in replay(shell, 2, folder=disk).out
+
+
+def test_a_machine_that_entered_as_a_follower_keeps_the_program_too(shell):
+    write(shell, 0)
+    script = shell.folder / "train.py"
+    endless = PROGRAM.replace("steps=24", "steps=10**5, balance=True")
+    script.write_text(f"import time\n{endless}        time.sleep(0.02)\n")
+    layout = "--coordinators", 1, "--workers", 1, "--machines", 2
+    job = shell.start("run", "--dir", "run", *layout, "train.py")
+    shell.status_when(lambda now: now.committed_steps > 5)
+    shell.run("resize", "--machines", 3, "--dir", "run")
+    grown = shell.status_when(lambda now: now.machines == 3 and now.state == "running")
+    shell.status_when(lambda now: now.committed_steps > grown.committed_steps and not now.following)
+    shell.run("stop", "--dir", "run")
+    job.ends_with(75)
+    assert any(each.behind for each in RunFiles(shell.folder / "run").history().recent_views)
+    for number in range(2):
+        shutil.rmtree(shell.folder / f"run/agent-{number}")
+    write(shell, 1)
+    replay(shell, 2)

@@ -10,10 +10,10 @@ from samestep.core.entries import Machine, StateSource, View
 from samestep.core.messages.agents import Action, Directive
 from samestep.core.messages.blocks import Label
 from samestep.core.messages.shards import DropRun
-from samestep.core.messages.workers import Admit, Donate
+from samestep.core.messages.workers import Donate
 from samestep.core.reduce.combine import Bytes
-from samestep.protocol.leader.integrity.proofs import Evidence
 from samestep.protocol.leader.recovery.plan import OTHER_INITIAL_STATE
+from samestep.protocol.member.admission import admit_worker
 from samestep.protocol.member.blocks.download import Stored
 from samestep.protocol.member.blocks.routes import route, takers_by_donor
 from samestep.protocol.member.blocks.swarm import Swarm
@@ -169,22 +169,5 @@ class StateTransfer:
         return True
 
     def _admit(self, worker: Worker, state: Bytes | None) -> None:
-        copied = self._view.source is StateSource.LIVE and self._step > 0
-        worker.admit(self._step, Evidence.COPIED if copied else Evidence.RESUMED)
-        if worker.start and worker.edition:
-            self._port.disk.keep_program(worker.start, worker.edition)
-            worker.edition = ()
-        directive = self._directive
-        if worker.local_rank == 0 and (directive.past.collects or self._local_workers.collects):
-            self._local_workers.delivered = 0  # What the last worker had collected is gone.
-        order = Admit(
-            self._step,
-            worker.rank,
-            self._view.world_size,
-            directive.replayed,
-            directive.past,
-            directive.reading,
-            self._view.job,
-            len(self._view.machines),
-        )
-        self._port.workers.send(worker.local_rank, order, state)
+        view, directive = self._view, self._directive
+        admit_worker(self._port, self._local_workers, worker, view, directive, self._step, state)

@@ -9,10 +9,10 @@ repeats slot 0 of one committed step, as its proof. See `protocol.leader.integri
 from collections.abc import Callable
 
 from samestep.core.messages.agents import Action, KnownWork
-from samestep.core.messages.workers import Admit, Result
+from samestep.core.messages.workers import Result
 from samestep.protocol.halt import left_early
-from samestep.protocol.leader.integrity.proofs import Evidence
 from samestep.protocol.leader.steps.deadlines import LATE_DEADLINES, start_s
+from samestep.protocol.member.admission import admit_worker
 from samestep.protocol.member.context import Context
 from samestep.protocol.member.following.fetcher import Fetcher
 from samestep.protocol.member.following.parcels import Item, Parcel, lendable
@@ -61,17 +61,9 @@ class Follower:
             self.fetcher.want_state()
             return None
         assert context.view is not None
+        given = context.view, context.directive, state.step, state.data
         for worker in workers:
-            worker.admit(state.step, Evidence.COPIED)
-            order = Admit(
-                state.step,
-                worker.rank,
-                context.view.world_size,
-                past=context.directive.past,
-                reading=context.directive.reading,
-                job=context.view.job,
-            )
-            self._port.workers.send(worker.local_rank, order, state.data)
+            admit_worker(self._port, context.local_workers, worker, *given, follows=True)
         return state.step
 
     def run(self) -> Parcel | None:
