@@ -31,7 +31,9 @@ def placed(
     sharding, old = history.sharding, history.view
     if sharding is None or old is None or not view.start:
         return view
-    heartbeats = near if are_whole(history, view.start, near) else heard
+    # A spare with a bad link is only a last hope, and a checkpoint has every piece.
+    is_needed = view.source is StateSource.LIVE and not are_whole(history, view.start, near)
+    heartbeats = heard if is_needed else near
     cut, stock = (sharding.copies, sharding.lengths), _stock(view.start, heartbeats)
     before = old.shards.placement if old.shards else place(possible_holders(old), *cut)
     seats = _seats(history, view, heard)
