@@ -426,6 +426,7 @@ UNDISTURBED = {
         "if n == 1: memory.close()",
         "",
     ),
+    "a complex NaN": ("from cmath import nanj", "", ""),
     "a list that holds itself": ("knot = []; knot.append(knot)", "", ""),
 }
 

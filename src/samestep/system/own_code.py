@@ -3,12 +3,15 @@
 An editable install counts as the program's own, since it is there to be edited.
 """
 
+import re
 import sysconfig
 from functools import cache
 from pathlib import Path
 from types import CodeType
 
 _NOT_OWN = Path(sysconfig.get_path("stdlib")), Path(__file__).parents[1]
+# Inductor's cache may lie anywhere, even beside the script. It names each module by its hash.
+_GENERATED = re.compile(r"/([a-z2-7]{2})/c\1[a-z2-7]{49}\.py$")
 _script, _script_path = "", Path()
 
 
@@ -25,7 +28,8 @@ def is_own(code: CodeType) -> bool:
 @cache
 def is_own_file(name: str) -> bool:
     # Names such as <string> are those of generated or frozen code.
-    return name == _script or not (name.startswith("<") or _holds_libraries(Path(name).parent))
+    is_generated = name.startswith("<") or _GENERATED.search(name)
+    return name == _script or not (is_generated or _holds_libraries(Path(name).parent))
 
 
 @cache

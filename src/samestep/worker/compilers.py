@@ -28,6 +28,13 @@ _SETTINGS = {
 }
 _STANCES_WITH_HISTORY = "eager_then_compile", "aot_eager_then_compile", "eager_on_recompile"
 _is_compiling = ContextVar("is_compiling", default=False)
+_INDUCTORS_DEPTH = 2000
+
+
+def allow_deep_graphs() -> None:
+    """Inductor raises this limit when its cache misses, which would look like a rank's own data."""
+    if "torch" in sys.modules:
+        sys.setrecursionlimit(max(sys.getrecursionlimit(), _INDUCTORS_DEPTH))
 
 
 def forget_history() -> None:

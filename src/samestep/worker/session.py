@@ -52,6 +52,7 @@ from samestep.transport import memory
 from samestep.transport.array_lender import ArrayLender, Envelope
 from samestep.transport.channel import Channel
 from samestep.transport.memory import Bytes
+from samestep.worker.compilers import allow_deep_graphs
 from samestep.worker.leaving.quietly import exit_quietly
 from samestep.worker.seen import seen
 from samestep.worker.shifts import Shifts
@@ -69,6 +70,7 @@ class Abandoned(BaseException):
 
 class Session:
     def __init__(self, descriptor: int, *, launched: bool) -> None:
+        allow_deep_graphs()
         self.launched = launched  # False under plain `python`.
         self.pool = memory.Pool()
         self.snapshots = SnapshotMemory()

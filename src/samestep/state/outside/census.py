@@ -148,7 +148,8 @@ class Census:
         """Each leaf as a plain node or as a `Known`. One that is neither equals no other mark."""
         marks: list[Any] = []
         for _, leaf in leaves:
-            if type(leaf) in (float, bool):  # They would equal an int, and NaN would equal nothing.
+            # Floats and flags would equal an int, and NaN would equal nothing.
+            if type(leaf) in (float, bool) or (type(leaf) is complex and leaf != leaf):
                 marks.append(["repr", repr(leaf)])
             elif (node := leaf if type(leaf) is Opened else plain_node(leaf)) is not NOT_PLAIN:
                 marks.append(node)
