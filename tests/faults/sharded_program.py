@@ -3,12 +3,14 @@
 It has tensors of very uneven sizes: one that comes in windows of which most are left out, one of
 bfloat16 with master weights, one that is updated whole, one that only some steps use, and one that
 none does. Its traps are those of program.py, and `building`, `trying` and `writing` in the update.
+A machine has any free worker build a piece or try its update, so those points name its first rank.
 """
 
 import argparse
 import hashlib
 import json
 import math
+import os
 import sys
 from pathlib import Path
 
@@ -66,8 +68,12 @@ def adam(name, values, state, total, scale):
     values[...] = state["master"]
 
 
+def first_rank():
+    return job.rank - int(os.environ["LOCAL_RANK"])
+
+
 def first(piece):
-    passing("building", 0, job.rank)
+    passing("building", 0, first_rank())
     return first_state(piece.weights)
 
 
@@ -84,9 +90,10 @@ def body(step):
 
     def update(piece):
         is_trial = sys._getframe(2).f_locals["is_trial"]
-        passing("trying" if is_trial else "writing", step.number, step.rank)
+        who = first_rank() if is_trial else step.rank
+        passing("trying" if is_trial else "writing", step.number, who)
         adam(piece.name, piece.weights, piece.state, piece.sum, 1 / np.float32(norm))
-        passing("tried" if is_trial else "written", step.number, step.rank)
+        passing("tried" if is_trial else "written", step.number, who)
 
     moments.update(step, update)
     return norm
