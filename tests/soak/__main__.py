@@ -16,7 +16,7 @@ from pathlib import Path
 from samestep.core.errors import Exit
 
 from ..faults.cluster import SAMESTEP, Cluster
-from .growth import measure, stays_flat
+from .growth import describe, measure, stays_flat
 from .storm import DEADLINE_S, ELDERS, MACHINE_TIMEOUT_S, POOL, Storm
 
 PROGRAM = {"slots": 12, "steps": 10**9, "records": 1009, "batch": 100}
@@ -37,7 +37,7 @@ def cluster(folder, floats, **options):
 
 
 def soak(folder, faults, seed, floats):
-    began, samples = time.monotonic(), []
+    began, samples, course = time.monotonic(), [], []
     times = {"machine_timeout": MACHINE_TIMEOUT_S, "deadline": DEADLINE_S, "checkpoint_every": 1}
     with cluster(folder / "struck", floats, machines=4, workers=2, **times) as job:
         job.start().status(lambda status: status.committed_steps)
@@ -47,6 +47,7 @@ def soak(folder, faults, seed, floats):
         while storm.fired.total() < faults or len(samples) < 4:
             storm.burst()
             samples.append(measure(job))
+            course.append(f"{storm.fired.total():4} faults: {describe(job)}")
             if len(samples) % 20 == 0:
                 print(
                     f"{time.monotonic() - began:4.0f} s: {storm.fired.total()} faults", flush=True
@@ -59,7 +60,8 @@ def soak(folder, faults, seed, floats):
     print(f"{storm.fired.total()} faults in {time.monotonic() - began:.0f} s, with {views} views:")
     print(", ".join(f"{fault} {count}" for fault, count in storm.fired.most_common()))
     print(f"medians by quarter; never restarted: {', '.join(lived)}")
-    flat = stays_flat(samples)
+    if not (flat := stays_flat(samples)):
+        print(*course[:: len(course) // 100 + 1], sep="\n")
     verified = subprocess.run([*SAMESTEP, "verify", "--dir", job.folder]).returncode == 0
     with cluster(folder / "calm", floats, workers=4, coordinators=1, until=steps) as job:
         job.start()

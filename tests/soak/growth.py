@@ -1,6 +1,7 @@
 """Whether memory, descriptors, threads or processes pile up."""
 
 import os
+import re
 from contextlib import suppress
 from pathlib import Path
 from statistics import median
@@ -34,6 +35,17 @@ def measure(job):
         pool = min(data_threads(pid), POOL_THREADS)
         found[name, "threads"] = int(stat(pid)[17]) - pool
     return found
+
+
+def describe(job):
+    """What tells a leak from a new process, from a spare that now works, and from mapped files."""
+    parts = []
+    for name in ELDERS:
+        pid = job.processes[name].pid
+        sizes = re.findall(r"Rss(\w+):\s+(\d+)", Path(f"/proc/{pid}/status").read_text())
+        memory = " ".join(f"{kind} {int(kib) / 1024:.1f}" for kind, kib in sizes)
+        parts.append(f"{name} pid {pid}, {data_threads(pid)} data threads, MiB {memory}")
+    return "; ".join(parts)
 
 
 def stays_flat(samples):
