@@ -7,13 +7,15 @@ OLD ?= .venv-old-torch
 NEW ?= .venv-new-python
 # A file that holds each library to one version. Without it, pip takes the newest.
 VERSIONS ?=
+# Each target leaves its tests' times, and the files of those that failed, in a folder of this one.
+RESULTS ?= build
 # The versions that docs/trainer.md says are tested.
 TRAINERS := 'transformers==5.27.*' 'accelerate==1.16.*' 'peft==0.22.*' 'trl==1.21.*' 'lightning==2.6.*'
 
 # The plugin starts the longest tests first, and holds workers back while the cores are busy.
-PARALLEL := -p tests.scheduling.plugin --dist load --maxschedchunk 1
-FEW := $(PARALLEL) -n $$(( $$(nproc) / 4 + 3 ))
-MANY := $(PARALLEL) -n $$(( $$(nproc) + 2 ))
+PARALLEL = -p tests.scheduling.plugin --results=$(RESULTS)/$@ --dist load --maxschedchunk 1
+FEW = $(PARALLEL) -n $$(( $$(nproc) / 4 + 3 ))
+MANY = $(PARALLEL) -n $$(( $$(nproc) * 5 / 4 + 2 ))
 
 # $(call install,VENV,PACKAGES). pip would compile on one core. Some packages ship files that do
 # not compile, and pip ignores those too.
@@ -22,7 +24,8 @@ $(1)/bin/pip install -qq --no-compile $(addprefix --constraint ,$(VERSIONS)) $(2
 $(1)/bin/python -W ignore -m compileall -qq -j $$(nproc) $(1)/lib || true
 endef
 
-.PHONY: bytecode collected demo test test-slow test-all test-old-torch test-new-python lint
+.PHONY: bytecode collected demo lint
+.PHONY: test test-slow test-searches test-all test-release test-old-torch test-new-python
 
 demo: $(INSTALLED)
 	rm -rf runs/demo
@@ -35,11 +38,18 @@ demo: $(INSTALLED)
 test: bytecode
 	$(BIN)/pytest $(FEW)
 
-test-slow: collected
-	$(BIN)/pytest -m slow $(MANY)
+test-slow: collected $(WITH_TORCH)
+	$(BIN)/pytest -m 'slow and not search' $(MANY)
 
-test-all: collected
+test-searches: collected $(WITH_TORCH)
+	$(BIN)/pytest -m search $(MANY)
+
+test-all: collected $(WITH_TORCH)
 	$(BIN)/pytest -m '' --ratchet whole $(MANY)
+
+# What CI leaves out, and each release must pass too.
+test-release:
+	.ci/run searches newcomer new-python newest-python
 
 # Every test file that names torch, on the lowest version that the package allows. That takes 6 GB.
 # The released runs are left out, since only the torch that made them gives their bits.
@@ -64,8 +74,11 @@ bytecode: $(INSTALLED)
 	$(BIN)/python -m compileall -q src
 
 # And each of many pytest workers would rewrite every test's assertions. The run reports any error.
-collected: $(WITH_TORCH) bytecode
+collected: .venv/collected bytecode
+
+.venv/collected: $(INSTALLED) $(shell find tests -name '*.py')
 	PYTHONDONTWRITEBYTECODE= $(BIN)/pytest --collect-only >/dev/null || true
+	touch $@
 
 lint: $(WITH_TORCH)
 	$(BIN)/ruff check .

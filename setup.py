@@ -48,4 +48,5 @@ loops = [
 # Later headers assume a later interpreter even under the limited API, so a wheel serves the Python
 # that built it and all after.
 oldest = f"cp3{sys.version_info.minor}"
-setup(ext_modules=[*sums, *loops], options={"bdist_wheel": {"py_limited_api": oldest}})
+options = {"bdist_wheel": {"py_limited_api": oldest}, "build_ext": {"parallel": True}}
+setup(ext_modules=[*sums, *loops], options=options)

@@ -19,6 +19,7 @@ from .records import Answered, Began, Ended, Got, Read, Returning, Sent, Twin, Y
 HERE = Path(__file__).parent
 STEPS = 56  # Into the second epoch.
 KEEP_EVERY, NAME_EVERY = 20, 9
+search = pytest.mark.search
 
 
 @pytest.fixture(scope="module")
@@ -211,7 +212,12 @@ def namespaces():
 @pytest.mark.slow
 @pytest.mark.usefixtures("namespaces")
 @pytest.mark.parametrize(
-    ("seed", "mix"), [(2, "varied"), (3, "varied"), (4, "layers"), (5, "brief"), (7, "varied")]
+    ("seed", "mix"),
+    [
+        (4, "layers"),
+        (7, "varied"),
+        *(pytest.param(*x, marks=search) for x in [(2, "varied"), (3, "varied"), (5, "brief")]),
+    ],
 )
 def test_promises_hold_under_random_faults(seed, mix):
     done = run_module("tests.promises", "--seed", seed, "--mix", mix, "--seconds", 40)
@@ -221,7 +227,11 @@ def test_promises_hold_under_random_faults(seed, mix):
 @pytest.mark.slow
 @pytest.mark.usefixtures("namespaces")
 @pytest.mark.parametrize(
-    "line", ["--seed 11 --followers --seconds 20", "--seed 9 --wide --mix buckets --calm"]
+    "line",
+    [
+        pytest.param("--seed 11 --followers --seconds 20", marks=search),
+        "--seed 9 --wide --mix buckets --calm",
+    ],
 )
 def test_promises_hold_with_followers_and_through_changes_of_schedule(line):
     done = run_module("tests.promises", *line.split())

@@ -9,8 +9,9 @@ from .training import draw, judge
 pytestmark = pytest.mark.slow
 
 
-@pytest.mark.parametrize("seed", [0, 1, 2])  # The last is on the stand-in for a device.
+@pytest.mark.parametrize("seed", [0, pytest.param(1, marks=pytest.mark.search), 2])
 def test_train_under_random_faults_gives_the_bits_of_backward(tmp_path, seed):
+    """The last seed is on the stand-in for a device."""
     plan = draw(seed, steps=60)
     struck = judge(tmp_path, plan)
     if not struck["change loops"]:

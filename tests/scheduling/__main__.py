@@ -1,7 +1,9 @@
 """Makes the tables that order a run of the tests, and reads the results that runs have left."""
 
 import os
+import sys
 import time
+from collections import defaultdict
 from pathlib import Path
 from typing import Annotated
 
@@ -15,11 +17,15 @@ app = typer.Typer(add_completion=False, no_args_is_help=True)
 
 
 @app.command()
-def renew(run: Annotated[Path, typer.Argument()] = results.LATEST):
-    """Write the tables of long tests and of catching seeds anew, from a run of all tests."""
-    tests = results.read(run)
-    results.write(results.SEEDS, {name: x["seed"] for name, x in tests.items() if x.get("seed")})
-    seconds = {name: round(test["seconds"]) for name, test in tests.items()}
+def renew(runs: Annotated[Path, typer.Argument()] = Path("build")):
+    """Renew the tables of long tests and of catching seeds, from the runs below a folder."""
+    seeds, seconds = results.read(results.SEEDS), results.read(results.TIMES)
+    for name, test in results.read_all(runs):
+        if not test["skipped"]:
+            seconds[name] = round(test["seconds"])
+        if "seed" in test:
+            seeds[name] = test["seed"]
+    results.write(results.SEEDS, {name: seed for name, seed in seeds.items() if seed})
     results.write(results.TIMES, {name: each for name, each in seconds.items() if each >= LONG_S})
 
 
@@ -30,7 +36,7 @@ def seeds():
 
     old, began, missed = results.read(results.SEEDS), time.monotonic(), set(catching.PLANTED)
     table = {key: old[key] for key in map(catching.key_of, missed) if key in old}
-    for name, seed in catching.search(old, len(os.sched_getaffinity(0))):
+    for name, seed in catching.search(catching.PLANTED, old, len(os.sched_getaffinity(0))):
         if seed is not None:
             missed.remove(name)
             if seed != table.get(key := catching.key_of(name), 0):
@@ -42,11 +48,28 @@ def seeds():
 
 
 @app.command()
-def skipped(whole: Path, others: list[Path]):
-    """List what the run of all tests skipped, and no other run ran."""
-    ran = {name for x in others for name, test in results.read(x).items() if not test["skipped"]}
-    for name, test in results.read(whole).items():
-        if test["skipped"] and name not in ran:
+def ratchet(runs: Path):
+    """Do what `pytest --ratchet whole` does, for all the runs below a folder together."""
+    from tests.ratchet import plugin, verdicts
+
+    if sys.version_info[:2] != plugin.RECORDED_ON:
+        return
+    seen = defaultdict(set)
+    for _, test in results.read_all(runs):
+        for program, verdict in test.get("verdicts", {}).items():
+            seen[program].add(verdict)
+    dropped = verdicts.dropped(verdicts.read_record(), seen)
+    print(f"{len(seen)} programs ran, and {len(dropped)} are dropped", *dropped[:50], sep="\n")
+    raise typer.Exit(bool(dropped))
+
+
+@app.command()
+def skipped(runs: Path):
+    """List what some run below a folder skipped, and no other ran."""
+    tests = results.read_all(runs)
+    ran = {name for name, test in tests if not test["skipped"]}
+    for name, test in dict(tests).items():
+        if name not in ran:
             print(f"{name}: {test['skipped']}")
 
 

@@ -1,5 +1,6 @@
 """The planted bugs that random seeds must catch, and the search for those seeds."""
 
+import os
 import re
 from collections import Counter
 from itertools import chain
@@ -101,14 +102,15 @@ def first_to_catch(name, seeds):
     return None
 
 
-def search(known, jobs):
+def search(names, known, jobs):
     """Yields each bug's name and a seed that catches it, or None. The `known` seed goes first.
 
-    A free process takes the next seed of the bug that has had fewest.
+    A free process takes the next seed of the bug that has had fewest. Tests with deadlines get
+    the cores first.
     """
-    left = {name: chain([known.get(key_of(name), 0)], SEARCHED) for name in PLANTED}
-    tried, running, answers = dict.fromkeys(PLANTED, 0), Counter(), SimpleQueue()
-    with Pool(jobs) as pool:  # Leaving it ends the runs that are no longer needed.
+    left = {name: chain([known.get(key_of(name), 0)], SEARCHED) for name in names}
+    tried, running, answers = dict.fromkeys(names, 0), Counter(), SimpleQueue()
+    with Pool(jobs, os.nice, [10]) as pool:  # Leaving it ends the runs that are no longer needed.
         while tried or any(running[name] for name in left):
             if tried and running.total() < jobs:
                 tried[name := min(tried, key=tried.get)] += 1

@@ -1,5 +1,6 @@
 """Random seeds find nothing wrong with the product, and do find each planted bug."""
 
+import os
 import subprocess
 import sys
 from collections import Counter
@@ -12,11 +13,12 @@ from samestep.core.reduce import teams
 from tests.scheduling import results
 
 from . import scale
-from .catching import PLANTED, SEARCHED, first_to_catch, key_of
+from .catching import PLANTED, first_to_catch, key_of, search
 from .job import Job
 from .runner import run_seed
 from .world import World
 
+slow, searching = pytest.mark.slow, pytest.mark.search
 _LEDGER_FAULTS = {"coordinator reboot", "disk rollback", "outage", "partition", "pause", "follow"}
 MUST_HAPPEN = {
     "ledger": {*_LEDGER_FAULTS, "slow disk", "confirmed"},
@@ -76,7 +78,7 @@ _QUICKLY_FOUND = {
 @pytest.mark.parametrize(
     ("scenario", "first"),
     [
-        pytest.param(scenario, first, marks=[pytest.mark.slow] * (first >= quick))
+        pytest.param(scenario, first, marks=[slow] * (first >= quick) + [searching] * (first > 0))
         for scenario, quick, seeds in [
             ("ledger", 1, 3000),
             ("moves", 1, 900),
@@ -154,7 +156,8 @@ def test_a_seed_replays_in_another_process():
 def test_a_planted_bug_is_caught(name, record_property):
     """The seed that last caught it goes first. A change to the messages makes that another run."""
     last = results.read(results.SEEDS).get(key_of(name), 0)
-    seed = first_to_catch(name, sorted(SEARCHED, key=last.__ne__))
+    if (seed := first_to_catch(name, [last])) is None:
+        ((_, seed),) = search([name], {}, len(os.sched_getaffinity(0)) // 4 + 1)
     assert seed is not None
     record_property("seed", seed)
 
