@@ -15,6 +15,7 @@ import typer
 
 from samestep.core.errors import Exit, SamestepError, Unavailable, UsageError
 from samestep.launcher.early_stop import stop_at_sigterm
+from samestep.system.collector import lasting
 from samestep.system.paths import locate, refuse_url
 
 # Each command is the function of that name in its module. Only the one that was asked for is
@@ -98,7 +99,9 @@ def main() -> None:
     if sys.argv[1:2] in (["run"], ["launch"]):
         stop_at_sigterm()
     try:
-        build(COMMANDS.keys() & sys.argv[1:2] or COMMANDS)(prog_name="samestep")
+        with lasting():
+            command = typer.main.get_command(build(COMMANDS.keys() & sys.argv[1:2] or COMMANDS))
+        command(prog_name="samestep")
     except UsageError as error:
         _leave(str(error), Exit.USAGE)
     except Unavailable as error:
