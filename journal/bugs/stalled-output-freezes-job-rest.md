@@ -10,4 +10,4 @@
 
 **Test.** `test_output_that_nobody_reads_is_kept_for_its_reader_while_the_job_goes_on`.
 
-**Cost.** Text beyond 32 MiB, or that is still unread when the job ends, is only in `RUN/logs`. Output passes through one more thread.
+**Cost.** Text beyond 32 MiB is only in `RUN/logs`. Output passes through one more thread.

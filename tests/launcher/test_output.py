@@ -183,3 +183,20 @@ def test_output_that_nobody_reads_is_kept_for_its_reader_while_the_job_goes_on(s
         assert all(b"[rank 0] %d\n" % number in reader for number in range(100_000))
         shell.run("stop", "--dir", "run")
         job.ends_with(75)
+
+
+@slow
+@pytest.mark.parametrize(("lines", "deadline"), [(100_000, 1), (1000, 60)])
+def test_a_reader_that_comes_after_the_jobs_end_gets_all_its_output(shell, lines, deadline):
+    (shell.folder / "job.py").write_text(CHATTY.replace("100_000", str(lines)))
+    outlet, inlet = full_pipe()
+    job = shell.start(*RUN, "--deadline", deadline, "job.py", stdout=inlet)
+    os.close(inlet)
+    shell.status_when(lambda now: now.committed_steps > 10)
+    shell.run("stop", "--dir", "run")
+    os.set_blocking(outlet, True)
+    with open(outlet) as reader:
+        *rows, last = reader.read().strip().splitlines()
+    assert rows == [f"[rank 0] {number}" for number in range(lines)]
+    assert last.startswith("stopped after")
+    job.ends_with(75)

@@ -23,6 +23,7 @@ from samestep.protocol.member.member import Member
 from samestep.storage import former_files
 from samestep.storage.former_files import FormerFiles
 from samestep.storage.sources import inherited_log
+from samestep.system import unread
 from samestep.system.cores import confine
 from samestep.system.effort import Efforts, is_paused
 from samestep.system.log_files import LogFiles
@@ -55,6 +56,7 @@ class WorkerProcesses:
         former: FormerFiles,
     ) -> None:
         self._loop, self._count, self._threads = loop, count, threads
+        self._unread = unread.inherited_file()
         self._new_template = partial(
             Template, loop, command, threads=threads, source_log=inherited_log(), logs=logs
         )
@@ -168,12 +170,13 @@ class WorkerProcesses:
             await asyncio.wait(exits, timeout=_POLL_S)
         for child in self._children:
             child.kill()
+        Relay.outlet.stop_waiting()
         for child in self._children:
             await child.exited
             for relay in child.relays:
                 relay.join(1.0)
         if exit_order.code is not Exit.INTERRUPTED:
-            Relay.outlet.catch_up()
+            Relay.outlet.hand_over(self._unread)
 
     def _send_away(self, local_rank: int, worker: _Worker, order: ExitOrder) -> None:
         self._tell_to_exit(local_rank, worker, order)

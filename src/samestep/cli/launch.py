@@ -14,6 +14,7 @@ from samestep.launcher.cluster import run_one_machine
 from samestep.launcher.hosts import expand, own_place
 from samestep.launcher.options import AgentOptions
 from samestep.launcher.pool import join_pool
+from samestep.system import unread
 from samestep.transport.access import split_addresses
 
 
@@ -79,6 +80,7 @@ def launch(
     )
     # Other hosts could not tell how long to wait for that rerun, or whether it has failed.
     end = serve(options) if len(names) > 1 else vouching_for_until(serve, options, folder)
+    unread.deliver()
     # The first machine reports how the job ended. Any other reports only what its agent has not.
     if place == 0 or end.status is None or end.is_untold:
         end.report()

@@ -15,7 +15,7 @@ from samestep.cli.options import CheckpointDir, Coordinators, SecretFile, Verbos
 from samestep.core.errors import UsageError
 from samestep.launcher.logs import log_as
 from samestep.launcher.options import MAX_MACHINES, AgentOptions, check_coordinator_count
-from samestep.system import seals
+from samestep.system import seals, unread
 from samestep.system.log_files import LogFiles
 from samestep.system.paths import locate
 from samestep.transport.access import SECRET_VARIABLE, read_secret, split_addresses
@@ -148,6 +148,7 @@ def agent(
         run_number=run,
         quiet_end=quiet_end,
     )
+    unread.deliver()
     raise Exit(code)
 
 

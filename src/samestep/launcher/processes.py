@@ -16,7 +16,7 @@ from pathlib import Path
 
 from samestep.launcher.blanks import Blank
 from samestep.storage import sources
-from samestep.system import notice
+from samestep.system import notice, unread
 from samestep.system.linux import adopt_orphans, die_with
 
 
@@ -42,6 +42,7 @@ class Processes:
     def start(self, arguments: list[str], on_exit: Callable[[int], None]) -> int:
         """Runs `samestep ARGUMENTS`. `on_exit` gets its exit code, or minus its signal."""
         shared = {sources.VARIABLE: self._source_log, notice.VARIABLE: self._notices[1]}
+        shared[unread.VARIABLE] = unread.own_file()
         line = [sys.executable, "-P", "-m", "samestep", *arguments]
         pid = self._use_blank(line, shared) or self._start_interpreter(line, shared)
         self._children[pid] = on_exit

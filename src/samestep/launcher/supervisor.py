@@ -45,7 +45,7 @@ from samestep.launcher.progress import Progress
 from samestep.launcher.run_folder import RunFolder
 from samestep.protocol.leader.membership.arrivals import lost_run
 from samestep.storage.claims import FolderClaim
-from samestep.system import patience
+from samestep.system import patience, unread
 from samestep.system.event_loop import SteadyClock
 from samestep.system.linux import too_many_files
 from samestep.system.paths import Location, locate
@@ -77,6 +77,7 @@ class RunResult(NamedTuple):
     cause: Cause = Cause.OTHER
 
     def report(self) -> None:
+        unread.deliver()
         if self.cause is not Cause.FINISHED:
             print(f"samestep: {without_traceback(self.reason)}", file=sys.stderr)
         if self.status is not None and self.code in (Exit.FINISHED, Exit.STOPPED):
