@@ -1,4 +1,6 @@
-# Two survivors that made the same change are believed (open)
+# Two survivors that made the same change are believed (a limit)
+
+**What remains is a limit of the contract, and is not fixed.** The program breaks rule 2, and once the third rank has died every message is that of a correct program. [The manual](../../docs/determinism.md#breaches-that-no-check-sees) states it, and its test stays.
 
 **Found by** an independent test of the gaps that the journal and the manual had listed.
 

@@ -1,6 +1,8 @@
-# An audit advances a count that a library keeps in C
+# An audit advances a count that a library keeps in C (a limit)
 
-Open. **Found by** listing what the fix of [`audit-advances-a-generator`](audit-advances-a-generator.md) had left.
+**What remains is a limit of the contract, and is not fixed.** The program breaks rule 3, and any retry advances that count too. [The manual](../../docs/determinism.md#breaches-that-no-check-sees) states it, and its test stays.
+
+**Found by** listing what the fix of [`audit-advances-a-generator`](audit-advances-a-generator.md) had left.
 
 **How it shows.** The step function calls libc's `rand`. With `--audit 1` the job exits 0, with another model than under `--audit 0`.
 

@@ -1,4 +1,6 @@
-# A cached function that reads the state is filled anew after a resume (open)
+# A cached function that reads the state is filled anew after a resume (a limit)
+
+**What remains is a limit of the contract, and is not fixed.** The program breaks rule 1, and a cache that reads the state looks like a pure one. [The manual](../../docs/determinism.md#breaches-that-no-check-sees) states it, and its test stays.
 
 **Found by** an independent test of ordinary scripts. 0.5.0 has it too.
 

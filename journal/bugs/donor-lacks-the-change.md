@@ -1,4 +1,6 @@
-# A change that only the lost rank had just made (fixed in part)
+# A change that only the lost rank had just made (a limit)
+
+**What remains is a limit of the contract, and is not fixed.** The program breaks rule 1, and no survivor can know. Only a replay at every fault would close it. [The manual](../../docs/determinism.md#breaches-that-no-check-sees) states it, and its test stays.
 
 **How it showed.** One rank alone changes a variable that its step function reads, and its worker is killed before the next search. The new worker
 computed without the change. With `state=None`, any rank's change could be missed.

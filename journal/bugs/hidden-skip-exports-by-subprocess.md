@@ -1,6 +1,8 @@
-# A rerun's subprocess writes first weights over an export
+# A rerun's subprocess writes first weights over an export (a limit)
 
-Open. **Found by** listing what the fix of [`hidden-skip-overwrites-export`](hidden-skip-overwrites-export.md) had left.
+**What remains is a limit of the contract, and is not fixed.** The program's own write does the harm, where no hook sees it. The job exits 2, and `load_state` gives the model. [The manual](../../docs/determinism.md#skipping-the-loop) states it, and its test stays.
+
+**Found by** listing what the fix of [`hidden-skip-overwrites-export`](hidden-skip-overwrites-export.md) had left.
 
 **How it shows.** A rerun skips its loop in a way that no source shows, and exports by `os.system`. It exits 2, but the export now has the first weights.
 

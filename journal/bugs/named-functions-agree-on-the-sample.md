@@ -1,4 +1,6 @@
-# Two functions under one name could be mixed if they agreed on one part (fixed in part)
+# Two functions under one name could be mixed if they agreed on one part (a limit)
+
+**What remains is a limit of the contract, and is not fixed.** The program breaks what `name` states, and only computing every part on every rank could show that. [The manual](../../docs/evaluation.md#limits) states it, and its test stays.
 
 **Found by** reasoning about the fix in `../named-evaluations.md`.
 

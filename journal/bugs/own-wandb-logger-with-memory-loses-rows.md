@@ -1,4 +1,6 @@
-# What a logger's subclass adds is lost with its library's buffer (open)
+# What a logger's subclass adds is lost with its library's buffer (a limit)
+
+**What remains is a limit of the contract, and is not fixed.** The rows were only in a process that was killed. [The manual](../../docs/trainer.md#what-differs-from-the-stock-trainer) states it, and its test stays.
 
 **Found by** an independent test of the Trainer. 0.5.0 has it too.
 

@@ -1,4 +1,6 @@
-# Plain `python` can keep its own hash seed
+# Plain `python` can keep its own hash seed (a limit)
+
+**What remains is a limit of the contract, and is not fixed.** Python fixes the seed before samestep is imported. The run is a true one, and any mixing of two orders is refused. [The manual](../../docs/cli.md#with-no-launcher) states it, and its test stays.
 
 It was noted as a limit of a fix, and then reproduced on real processes.
 

@@ -1,6 +1,8 @@
-# Some resumes have no self-test
+# Some resumes have no self-test (a limit)
 
-Open. **Found by** listing what the fixes of [`self-test-skipped-with-carried-data`](self-test-skipped-with-carried-data.md) and [`self-test-misses-frozen-files`](self-test-misses-frozen-files.md) had left.
+**What remains is a limit of the contract, and is not fixed.** The program breaks rule 1, where the one check that could show it would harm correct programs. [The manual](../../docs/determinism.md#breaches-that-no-check-sees) states it, and its test stays.
+
+**Found by** listing what the fixes of [`self-test-skipped-with-carried-data`](self-test-skipped-with-carried-data.md) and [`self-test-misses-frozen-files`](self-test-misses-frozen-files.md) had left.
 
 **How it shows.** A pass draws from libc's `rand`, so a resume should exit 4. It exits 0 with another model if native code has a file open for writing, or if the job has carried data and `--recover lossy`.
 

@@ -1,4 +1,6 @@
-# A program's single change of one bit is taken for a fault (open)
+# A program's single change of one bit is taken for a fault (a limit)
+
+**What remains is a limit of the contract, and is not fixed.** The program breaks rule 2, and sends the very messages of a flipped bit. [The manual](../../docs/determinism.md#breaches-that-no-check-sees) states it, and its test stays.
 
 **Found** while mending [larger changes](single-change-taken-for-a-fault.md), and [those of pieces](changed-piece-taken-for-a-fault.md).
 

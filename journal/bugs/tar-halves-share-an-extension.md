@@ -1,4 +1,6 @@
-# Halves of samples passed if their tars shared an extension
+# Halves of samples passed if their tars shared an extension (a limit)
+
+**What remains is a limit of the contract, and is not fixed.** Such files have the very bytes of a sound corpus, and a fix that was tried refused sound ones. [The manual](../../docs/data.md#folders-that-need-a-choice) states it, and its test stays.
 
 **Found by** reading the fix of `tar-halves-still-pass`. 0.5.0 has it too.
 

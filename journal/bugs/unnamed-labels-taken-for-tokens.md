@@ -1,4 +1,6 @@
-# Labels with an unrelated name and size were indexed as tokens
+# Labels with an unrelated name and size were indexed as tokens (a limit)
+
+**What remains is a limit of the contract, and is not fixed.** Such files have the very bytes of a sound corpus, and a fix that was tried refused sound ones. [The manual](../../docs/data.md#folders-that-need-a-choice) states it, and its test stays.
 
 **Found by** an independent test of the fix of `word-in-name-refuses-tokens`. 0.5.0 asked about `summary_labels.npy`, but took labels under other names.
 

@@ -1,4 +1,6 @@
-# A resume loses data outside `state` that no search sees (fixed in part)
+# A resume loses data outside `state` that no search sees (a limit)
+
+**What remains is a limit of the contract, and is not fixed.** The program breaks rule 1, with data that has no reader. [The manual](../../docs/determinism.md#breaches-that-no-check-sees) states it, and its test stays.
 
 It is what the search for carried data leaves. `../outside-the-state.md` has that design.
 
