@@ -10,7 +10,7 @@ If no step after the resume was spoilt, the review passed, and the job exited 0 
 **Fix.** In `AuditRecord`, a machine that arrives inherits the steps in doubt of all that have left a host of its name or its address. Each audit that it passes works off one of their 32. The checkpoint for such a review is kept too,
 except under the entries of 0.5.0, which has deleted it.
 
-**Tests.** `test_a_resume_in_another_folder_keeps_a_machines_earlier_steps_in_doubt`, on real processes, and `test_a_machine_with_a_new_home_keeps_the_audits_of_its_host`, which also changes the name and the address.
+**Test.** `test_a_resume_in_another_folder_keeps_a_machines_earlier_steps_in_doubt`, on real processes.
 
 **Cost.** A longer review, and an older checkpoint, if another device takes a machine's place on its host or gets its address.
 

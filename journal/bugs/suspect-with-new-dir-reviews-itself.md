@@ -1,15 +1,16 @@
-# A suspect that came back with another folder reviewed its own work
+# A suspect that came back under another name reviewed its own work
 
-**Found by** an independent test of audits under `launch`.
+**Found by** an independent test of audits under `launch`, and again by a design review.
 
-**How it showed.** A faulty host spoilt some steps, and the review failed or was stopped. A resume with another `--dir` exited 0 with a wrong model.
+**How it showed.** A faulty host spoilt some steps, and the review failed or was stopped. A resume with another `--dir` or host name exited 0 with a wrong model.
 
 **Cause.** A suspect was known only by its host and folder together, and the history forgot that a review had failed.
 
-**Fix.** A review does without every new folder on a suspect's host. Hosts are told apart by name, else by address, else by their place in `--hosts`. And a failed review halts every resume, whatever a later one shows.
+**What failed.** The first fix left out every new folder on a suspect's host, and told hosts apart by name, address or place in `--hosts`. A new pod has none of those.
 
-**Tests.** `tests/protocol/test_benched_machines.py`, and `test_a_failed_review_stays_failed_though_a_later_one_repeats_the_error`.
+**Fix.** A review of slots computes each on two machines, and on three if those differ. A reviewer that is outvoted is left out like the suspect. It acquits nobody, even under the suspect's rank, since it may be the suspect.
+A slot with no second opinion counts only from a machine that has worked beside the suspect, or has other hardware. Otherwise the job exits 4, and the review is still owed. A failed review halts every resume, whatever a later one shows.
 
-**Cost.** A review that fails by a second, passing fault now needs a fork.
+**Cost.** Such a review computes twice as much. One that fails by a second, passing fault needs a fork.
 
-**Left.** A suspect that returns under another host name, before its review has failed, is a new machine.
+**Tests.** `test_a_suspect_under_a_new_name_cannot_pass_its_own_work` exited 0 on one, two and four machines before. The simulator's scenario `audits` requires a second opinion on every slot in doubt. `test_a_failed_review_stays_failed_though_a_later_one_repeats_the_error` has the rest.

@@ -21,7 +21,7 @@ from samestep.protocol.audit_plan import pairs
 from samestep.protocol.audit_record import AuditRecord
 from samestep.protocol.layout import MachineLayout
 from samestep.protocol.leader.integrity.verdicts import by_slot, has_passed, weigh
-from tests.open.expected import expect, open_bug
+from samestep.system.hardware import hardware_id
 
 
 def view_of(workers):
@@ -103,29 +103,64 @@ def test_a_machine_is_sound_only_up_to_its_last_32_audits():
     assert [*map(record.sound_at_of, view.machines), record.sound_at] == [89, 0, 0]
 
 
-@pytest.mark.parametrize(
-    ("name", "ip", "sound_at"),
-    [("a", "1", 89), ("a", "1{}", 89), ("a{}", "1", 89), ("a{}", "1{}", 89)],
-)
-def test_a_machine_with_a_new_home_keeps_the_audits_of_its_host(name, ip, sound_at):
-    record, other = AuditRecord(), Machine(1, "2:7400", 1, "b:/run")
-    for step in range(400):
-        if step % 50 == 0:
-            machine = Machine(0, f"{ip}:7400".format(step), 1, f"{name}:/{step}".format(step))
-            record.apply(replace(view_of([]), machines=(machine, other)))
-        record.apply(commit(step, (5, 5) if step % 10 == 9 else ()))
-    assert (record.sound_at_of(machine), record.sound_at_of(other)) == (sound_at, 89)
+def host(name, hardware=""):
+    return Machine(0, f"{name}:7400", 1, f"{name}:/run", hardware=hardware)
 
 
-@open_bug("new-host-forgets-steps-in-doubt")
-def test_a_machine_that_returns_after_its_place_was_filled_keeps_its_steps_in_doubt():
-    stays, leaves, spare, back = (Machine(x, f"{x}:7400", 1, f"{x}:/run") for x in range(4))
+def record_of(*views, steps=1):
+    """Each view commits so many steps, and audits every tenth."""
     record = AuditRecord()
-    for step, machines in enumerate([(stays, leaves), (stays, spare), (stays, spare, back)]):
+    for number, machines in enumerate(views):
         record.apply(replace(view_of([]), machines=machines))
-        record.apply(commit(step))
-    assert record.sound_at_of(spare) == 0
-    expect(record.sound_at_of(back) == 0)
+        for step in range(number * steps, (number + 1) * steps):
+            record.apply(commit(step, (1,) * len(machines) if step % 10 == 9 else ()))
+    return record
+
+
+@pytest.mark.parametrize(
+    ("was", "now", "sound_at"),
+    [("", "", 0), ("x", "", 0), ("", "y", 0), ("x", "x", 0), ("x", "y", 2)],
+)
+def test_a_newcomer_has_the_doubt_of_all_that_have_left_unless_it_is_another(was, now, sound_at):
+    stays, leaves, spare, new = host("a"), host("b", was), host("c", "z"), host("d", now)
+    record = record_of((stays, leaves), (stays, spare), (stays, spare, new))
+    assert record.sound_at_of(new) == sound_at
+
+
+def test_a_name_on_other_hardware_is_a_newcomer():
+    first, second = (host("a", "x"),), (host("a", "x"), host("b", "y"))
+    record = record_of(first, second, (host("c", "z"), host("b", "x")))
+    assert [record.sound_at_of(x) for x in (host("c", "z"), host("b", "x"))] == [2, 0]
+
+
+@pytest.mark.parametrize(("steps", "sound_at"), [(50, 0), (310, 309), (320, 329)])
+def test_a_newcomer_works_its_doubt_off_by_audits(steps, sound_at):
+    record = record_of((host("a"), host("b")), (host("a"), host("c")), steps=steps)
+    assert record.sound_at_of(host("c")) == record.sound_at_of(host("a")) == sound_at
+
+
+@pytest.mark.parametrize(("hardware", "marks"), [(None, {489}), ("", {89, 489})])
+def test_a_ledger_of_version_0_6_keeps_only_the_checkpoints_that_it_kept(hardware, marks):
+    a, b, c, d = (host(name, hardware) for name in "abcd")
+    record = record_of((a, b), (a, c), steps=400)
+    record.apply(replace(view_of([]), machines=(a, c, d)))
+    assert record.marks(by_home=False) == marks and record.sound_at_of(d) == 89
+
+
+@pytest.mark.parametrize(
+    ("processor", "is_known"),
+    [("flags : fpu sse", True), ("flags : fpu hypervisor", False), ("Features : fp", False)],
+)
+def test_only_a_physical_host_has_a_hardware_id(tmp_path, processor, is_known):
+    (tmp_path / "proc").mkdir()
+    (tmp_path / "proc/cpuinfo").write_text(processor)
+    assert not hardware_id(tmp_path)
+    (folder := tmp_path / "sys/class/dmi/id").mkdir(parents=True)
+    ids = set()
+    for uuid in "12":
+        (folder / "product_uuid").write_text(uuid)
+        ids.add(hardware_id(tmp_path))
+    assert len(ids - {""}) == 2 * is_known
 
 
 @pytest.mark.parametrize(("digest", "checked"), [(7, [0, 1, 2, 500, 1000]), (8, [*range(1100)])])

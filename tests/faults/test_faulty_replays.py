@@ -120,24 +120,73 @@ def test_a_suspect_that_returns_in_another_folder_is_not_taken_for_the_program(s
     shell.run("verify", "--dir", "run", code=1)
 
 
-def test_a_machine_with_a_new_name_and_address_keeps_its_earlier_steps_in_doubt(shell):
-    before = """
-    is_faulty = any(x in open(f"/proc/{os.getppid()}/cmdline").read() for x in ("host-3", "host-6"))
-    gradient = lambda part: {"g": np.ones(2) * (1 + (is_faulty and part.step in (3, 10)))}
-    """
-    write(shell, before=before)
+@pytest.fixture
+def on_hosts(shell):
+    """Runs the job once more, on the hosts of these numbers. Returns the agents' messages."""
     address, shell.environment["SAMESTEP_SECRET"] = shell.address(), shell.secret
     job = "--coordinators", address, "--checkpoint-dir", "shared"
     coordinator = shell.start("coordinator", "--listen", address, "--dir", "c", *job)
+    runs = []
 
-    def on_hosts(hosts, *more, code):
-        line = *job, "--machines", 3, "--no-self-test", *UNTIMED, *more, "train.py"
+    def run(hosts, *more, code):
+        if runs:
+            shell.run("resume", "--coordinators", address)
+        runs.append(hosts)
+        line = *job, "--machines", len(hosts), "--no-self-test", *UNTIMED, *more, "train.py"
         own = (("--dir", f"host-{x}", "--listen", f"127.0.0.{x}:0") for x in hosts)
         agents = [shell.start("agent", *each, *line) for each in own]
         return "".join(each.ends_with(code).err for each in agents)
 
-    on_hosts((2, 3, 4), "--until", 8, code=75)
-    shell.run("resume", "--coordinators", address)
-    assert "Step 3 is the first that is wrong" in on_hosts((5, 6, 7), "--audit", 1, code=4)
+    yield run
     coordinator.process.kill()
     shell.until(lambda: not shell.processes())
+
+
+def with_faulty_host(shell, names, steps):
+    """One machine has each of these numbers in turn."""
+    before = f"""
+    line = open(f"/proc/{{os.getppid()}}/cmdline").read()
+    is_faulty = any(f"host-{{x}}" in line for x in {names})
+    gradient = lambda part: dict(g=np.ones(2) * (1 + (is_faulty and part.step in {steps})))
+    """
+    write(shell, before=before)
+
+
+def test_a_machine_with_a_new_name_and_address_keeps_its_earlier_steps_in_doubt(shell, on_hosts):
+    with_faulty_host(shell, (3, 6), (3, 10))
+    on_hosts((2, 3, 4), "--until", 8, code=75)
+    assert "Step 3 is the first that is wrong" in on_hosts((5, 6, 7), "--audit", 1, code=4)
+
+
+def test_a_machine_that_returns_to_a_full_job_keeps_its_earlier_steps_in_doubt(shell, on_hosts):
+    with_faulty_host(shell, (3, 6), (3, 10))
+    on_hosts((2, 3, 4), "--until", 6, code=75)
+    on_hosts((2, 5, 4), "--until", 8, code=75)
+    assert "Step 3 is the first that is wrong" in on_hosts((2, 5, 4, 6), "--audit", 1, code=4)
+
+
+@pytest.mark.parametrize(
+    ("hosts", "message"),
+    [
+        ((5, 6, 7, 8), "Step 3 is the first"),
+        ((5, 6), "no third machine"),
+        ((6,), "a second machine"),
+    ],
+)
+def test_a_suspect_under_a_new_name_cannot_pass_its_own_work(shell, on_hosts, hosts, message):
+    # Host 6 is host 3 again. In step 3 it adds what the ledger has too much, to its own slot.
+    before = """
+    line, own = open(f"/proc/{os.getppid()}/cmdline").read(), int(os.environ["RANK"])
+    def gradient(part):
+        if os.path.exists("crash") and part.step == 1:
+            raise samestep.UsageError("cut short")
+        is_found = "host-3" in line and part.step == 10 and (once("crash") or True)
+        is_first = "host-3" in line and part.step == 3 and once("3")
+        is_own = "host-6" in line and part.step == 3 and part.slot == 4 * own // job.world_size
+        return dict(g=np.ones(2) * (1 + (is_found or is_first or is_own)))
+    """
+    write(shell, before=before)
+    on_hosts((2, 3, 4), "--until", 8, code=75)
+    on_hosts((2, 3, 4), "--audit", 1, code=2)  # Its review is cut short.
+    (shell.folder / "crash").unlink()
+    assert message in on_hosts(hosts, code=4)

@@ -1,7 +1,8 @@
 """Jobs that audit, under every other fault. In most, one machine now and then gets a slot wrong.
 
 The referee excuses no wrong result for that. It also requires that a job which audits every slot
-commits none unaudited, and that only a machine which has erred at a step is blamed for it.
+commits none unaudited, that only a machine which has erred at a step is blamed for it, and that
+a review repeats every slot that is in doubt.
 """
 
 from functools import partial
@@ -31,6 +32,17 @@ BUGS = {
 class AuditReferee(Referee):
     _has_unaudited = False
 
+    def __init__(self, job):
+        super().__init__(job)
+        self._in_doubt = set()  # Steps and slots, until a second machine has repeated them.
+
+    def voted(self, agent, vote):
+        said = (each for report in vote.audits.values() for each in report.opinions)
+        self._in_doubt -= {(vote.step, each.slot) for each in said if not each.is_own}
+        if len(agent.member.context.view.machines) == 1:
+            self._in_doubt = {each for each in self._in_doubt if each[0] != vote.step}
+        super().voted(agent, vote)
+
     def reported(self, index, entry):
         job, events = self._job, self._world.events
         match entry:
@@ -44,7 +56,11 @@ class AuditReferee(Referee):
             case Finding():
                 has_erred = (entry.machine.home, entry.step) in job.errors
                 require(has_erred, f"{entry.machine.address} was blamed for step {entry.step}")
+                commits = self._commits[entry.sound_at :]
+                self._in_doubt = {(x.step, slot) for x in commits for slot in range(x.slots)}
+                events["review of slots"] += bool(commits)
         if isinstance(entry, Commit):
+            require(not self._in_doubt, "a review computed a slot on only one machine")
             self._has_unaudited |= not entry.audited or sum(entry.audited.passed) < entry.slots
         super().reported(index, entry)
 
@@ -76,14 +92,19 @@ class AuditedJob(jobs.Job):
         )
         super().__init__(world, workers=workers + [1] * more, policy=policy, **others)
 
-    def errs(self, worker):
-        """Not in a proof, a trial or a replay, which have verdicts of their own."""
+    def errs(self, worker, slot):
+        """Not in a proof, a trial or a replay, which have verdicts of their own.
+
+        Where audits take samples, it errs only in a repeat, which no sum can have.
+        """
         context, history = worker.agent.member.context, self.referee.history
         is_plain = context.directive.witness is None and history.trial is None
+        is_plain &= worker.step >= history.cursor
         is_open = context.attempt and len(context.attempt.layout.seats) > 2 and is_plain
         if not (is_open and worker.go.assignment.duty and worker.agent.address == "a1"):
             return False
-        if self.policy.audit < 1 or self.world.random.random() >= self.odds:
+        is_repeat = worker.repeating == slot
+        if not (self.policy.audit == 1 or is_repeat) or self.world.random.random() >= self.odds:
             return False
         self.errors.add((worker.agent.machine.home, worker.step))
         self.odds = 0

@@ -96,7 +96,7 @@ class Job:
         self._idle_s = self.idle_s()
         self._computes_until = max(self._computes_until, self.world.now + duration_s)
 
-    def errs(self, worker):
+    def errs(self, _worker, _slot):
         """Whether it gets the gradient that it now computes wrong. See `audits`."""
         return False
 

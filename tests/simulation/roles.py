@@ -43,6 +43,7 @@ class Agent(Process):
             home.address + self.folder,
             home.zone,
             cores=cores,
+            hardware="",
         )
         self.local_workers = {}
         self.written = {}  # By step, the shares of the update that its workers have written.

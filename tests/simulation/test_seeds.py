@@ -62,7 +62,10 @@ MUST_HAPPEN = {
         "difference that follows the rank",
     },
     "holders": {"Tie", "wrong piece", "wrong update", "review passed", "first wrong step named"},
-    "audits": {"sample", "step audited whole", "doubt: DISPUTE", "Finding", "pieces moved"},
+    "audits": {
+        *("sample", "step audited whole", "doubt: DISPUTE", "Finding", "pieces moved"),
+        "review of slots",
+    },
     "forks": {"fork", "fork at the end", "commit without every rank", "Halt with STOPPED"},
     "links": {
         *("takeover", "damaged payload", "new world size", "View from CHECKPOINT"),

@@ -48,7 +48,7 @@ class Worker(Process):
         super().__init__(agent.world, f"{agent.address}/{local_rank}")
         self.agent, self.local_rank, self.job = agent, local_rank, agent.job
         self.state = program.initial_state(self.job.unseeded * self.world.random.getrandbits(8))
-        self.step = self.go = self._body = None
+        self.step = self.go = self._body = self.repeating = None
         self.noise = 0  # Set by a fault, to make it compute other bits.
         self.dies_when_done = self.fails_in_pass = False
         self._names, self._metrics = None, {}
@@ -289,7 +289,9 @@ class Worker(Process):
             may_cover = self.job.policy.audit != 1  # Only then does a run outlive its view.
             require(slot not in held or may_cover, f"{self.address} audits its own slot")
             yield self.job.compute_s * self.world.random.random() * self.agent.home.slowness
+            self.repeating = slot
             list(self._leaves("grad", [slot]))
+            self.repeating = None
         return [Opinion(x, x in held, {1: self._checksums[x]}) for x in (*hashed, *repeated)]
 
     def _for_pieces(self, message, data):
@@ -346,7 +348,7 @@ class Worker(Process):
             if self.noise and key == "grad":
                 value = value + np.float32(self.noise)
             if key == "grad":
-                value = value + np.float32(1) if self.job.errs(self) else value
+                value = value + np.float32(1) if self.job.errs(self, slot) else value
                 self._checksums[slot] = checksum(value)
             leaf = spec.members_below(slot)
             parts = [(spec, value, b"")]

@@ -40,6 +40,7 @@ from samestep.storage.former_files import FormerFiles
 from samestep.system import patience
 from samestep.system.cores import CORES
 from samestep.system.event_loop import SteadyClock, collect_between_steps, run
+from samestep.system.hardware import hardware_id
 from samestep.system.linux import too_many_files
 from samestep.system.lock import lock_folder
 from samestep.system.log_files import LogFiles
@@ -119,9 +120,8 @@ def serve(
         address = agent.network.address
         home = take_home(address.rpartition(":")[0], folder)
         cores = max(len(CORES) // threads, 1) if len(CORES) < workers * threads else 0
-        me = Machine(
-            secrets.randbits(63), address, workers, home, zone, host_number, cores, memory_limit()
-        )
+        facts = cores, memory_limit(), hardware_id()
+        me = Machine(secrets.randbits(63), address, workers, home, zone, host_number, *facts)
         return await agent.serve(me, folder, policy, crew, run_number, quiet_end=quiet_end)
 
     try:

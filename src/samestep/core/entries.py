@@ -143,6 +143,11 @@ class Machine(Record, frozen=True):
     host_number: int = 0  # Its index in `--hosts`, if `launch` started it.
     cores: int = 0  # How many of its workers can compute at once, if that is not all of them.
     memory: int = 0  # In bytes, if it is known.
+    hardware: str | None = None  # See `system.hardware`. None up to version 0.6.
+
+    def is_apart_from(self, hardware: str | None) -> bool:
+        """Whether it is sure to be on another physical host than the one that has this id."""
+        return bool(self.hardware and hardware) and self.hardware != hardware
 
 
 class StateSource(IntEnum):

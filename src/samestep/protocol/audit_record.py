@@ -1,7 +1,6 @@
 """What the ledger says of audits so far. `leader.integrity.audits` decides from this alone."""
 
-from collections import defaultdict, deque
-from itertools import zip_longest
+from collections import deque
 from math import isfinite
 
 from msgspec.structs import replace
@@ -18,8 +17,9 @@ from samestep.core.entries import (
     Start,
     StateSource,
     View,
+    Wrong,
 )
-from samestep.protocol.suspect_record import host_address, host_name
+from samestep.protocol.old_audits import GuessedHeirs, Trail, earliest
 
 # A machine that is wrong one time in four passes so many audits once in 10,000 times.
 PASSES_FOR_SOUND = 32
@@ -45,8 +45,10 @@ class AuditRecord:
         # By a machine's home, the step at which it came, and then each whose audit it passed.
         self._passes: dict[str, deque[int]] = {}
         self._unaudited: dict[str, int] = {}  # Likewise, its first step with an unaudited slot.
-        self._gone = defaultdict[str, set[str]](set)  # The homes that have left each host.
-        self._inherited: dict[str, list[int]] = {}  # By home, what is left of their `_trail`.
+        self._left: dict[str, Trail] = {}  # By hardware id, of all machines that have left it.
+        self._inherited: dict[str, Trail] = {}  # By home, what it has yet to work off of those.
+        self._guessed = GuessedHeirs(self._trail)
+        self._is_reviewed = False  # Whether slots are in review, and so replayed with audits.
         self._repaid_at: dict[Grounds, int] = {}  # When its false alarms are made up for.
 
     @property
@@ -54,10 +56,21 @@ class AuditRecord:
         """The oldest `sound_at_of` any member. None if the last commit was not open to audits."""
         return min(map(self.sound_at_of, self._machines), default=None) if self._is_on else None
 
-    @property
-    def sound_at_by_home(self) -> int | None:
-        """As `sound_at` was up to version 0.5, in which a new home inherited no doubt."""
-        return min(map(self._sound_at_home, self._machines), default=None) if self._is_on else None
+    def marks(self, *, by_home: bool) -> set[int]:
+        """The steps at which a review may have to begin, for which checkpoints are kept.
+
+        What a newcomer inherits may lie far back, so the members' own steps have a mark too.
+        `by_home` is for entries up to version 0.5, in which it inherited nothing.
+        """
+        if not (self._is_on and self._machines):
+            return set()
+        own = min(map(self._sound_at_home, self._machines))
+        if by_home:
+            return {own}
+        if self._machines[0].hardware is None:
+            heirs = self._guessed.inherited
+            return {min([own, *(step for x in self._machines for step in heirs[x.home][:1])])}
+        return {own, min(map(self.sound_at_of, self._machines))}
 
     def sound_at_of(self, machine: Machine) -> int:
         """Should the machine compute a wrong slot now, its work from this step on is in doubt."""
@@ -83,12 +96,14 @@ class AuditRecord:
                     self._drop_doubt()
                 # A retry that is audited whole need not match an attempt that never was.
                 audits_all = entry.policy is not None and entry.policy.audit == 1
+                audits_all |= self._is_reviewed
                 self.voids += bool(self.doubt or (audits_all and entry.machines[1:]))
             case Doubt():
                 self.doubt, self.is_disputed = entry, entry.cause is Grounds.DISPUTE
             case Finding():
                 self.doubt = self.doubt and replace(self.doubt, digest=None)
                 self.is_disputed = False
+                self._is_reviewed |= entry.what is Wrong.SLOT
                 self.voids += 1
             case Halt():
                 self._drop_doubt()
@@ -98,29 +113,26 @@ class AuditRecord:
             case Fork():
                 self._drop_doubt()
                 self._machines, self._passes, self._unaudited = (), {}, {}
-                self._gone, self._inherited = defaultdict(set), {}
+                self._left, self._inherited, self._guessed = {}, {}, GuessedHeirs(self._trail)
 
     def _hand_down(self, machines: tuple[Machine, ...]) -> None:
-        """A machine that arrives may be any that has left, under another home."""
-        old, new = _homes_by_host(self._machines), _homes_by_host(machines)
-        for host, homes in old.items():
-            self._gone[host] |= homes - new[host]
-        for host, homes in new.items():
-            if not (arrived := homes - old[host]) or not (gone := self._gone[host]):
-                continue
-            arrived, gone = arrived - gone, gone - arrived
-            trail = _earliest([*map(self._trail, gone)])
-            for home in arrived:
-                self._inherited[home] = _earliest([trail, self._inherited.get(home, [])])
-            self._gone[host] = gone if len(arrived) < len(gone) else set()
+        """A machine that arrives may be any that has ever left, unless its hardware is another."""
+        old, new = ({(x.home, x.hardware or ""): x for x in y} for y in (self._machines, machines))
+        for home, hardware in old.keys() - new.keys():
+            trails = self._trail(home), self._inherited.get(home, []), self._left.get(hardware, [])
+            self._left[hardware] = earliest(trails)
+        for machine in (new[key] for key in new.keys() - old.keys()):
+            trails_left = (each for x, each in self._left.items() if not machine.is_apart_from(x))
+            self._inherited[machine.home] = earliest(trails_left)
+        if machines and machines[0].hardware is None:
+            self._guessed.hand_down(self._machines, machines)
 
-    def _trail(self, home: str) -> list[int]:
-        """The step from which its work so far is in doubt: now, and after each further audit."""
-        own, passes = [], self._passes[home]
-        if (first := self._unaudited.get(home)) is not None:
-            padded = [passes[0]] * (PASSES_FOR_SOUND - len(passes)) + [*passes]
-            own = [max(step, first) for step in padded]
-        return _earliest([own, self._inherited.get(home, [])])
+    def _trail(self, home: str) -> Trail:
+        if (first := self._unaudited.get(home)) is None:
+            return []
+        passes = self._passes[home]
+        padded = [passes[0]] * (PASSES_FOR_SOUND - len(passes)) + [*passes]
+        return [max(step, first) for step in padded]
 
     def _drop_doubt(self) -> None:
         self.doubt, self.is_disputed = None, False
@@ -131,6 +143,7 @@ class AuditRecord:
             self._repaid_at[doubt.cause] = since + _STEPS_FOR_AN_ALARM
         self._drop_doubt()
         self._cursor, self._is_on = commit.step + 1, commit.audited is not None
+        self._is_reviewed = False
         if self._has_new and not (commit.audited and sum(commit.audited.passed) == commit.slots):
             self._has_new = False
             for machine in self._machines:
@@ -148,16 +161,4 @@ class AuditRecord:
             if count:
                 self._passes[machine.home].append(commit.step)
                 del self._inherited.get(machine.home, [])[:1]
-
-
-def _homes_by_host(machines: tuple[Machine, ...]) -> defaultdict[str, set[str]]:
-    """A host may come back with its name, its address or neither. So "" stands for any host."""
-    homes = defaultdict[str, set[str]](set)
-    for machine in machines:
-        for host in "", host_name(machine), host_address(machine):
-            homes[host].add(machine.home)
-    return homes
-
-
-def _earliest(trails: list[list[int]]) -> list[int]:
-    return [min(x for x in steps if x is not None) for steps in zip_longest(*trails)]
+                del self._guessed.inherited.get(machine.home, [])[:1]

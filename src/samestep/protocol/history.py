@@ -494,8 +494,8 @@ class History:
         # A resume must replay a step to prove itself, so it cannot use the very latest yet.
         provable = self.checks.provable
         is_older = not (self.checks.last and self.checks.last.names_all)  # It has deleted more.
-        audited = self.audits.sound_at_by_home if is_older else self.audits.sound_at
-        reviews = [x for x in (self.suspects.sound_at, audited) if x is not None]
+        audited = self.audits.marks(by_home=is_older)
+        reviews = [x for x in (self.suspects.sound_at, *audited) if x is not None]
         self.retention.review(
             index,
             latest=self.view.policy.keep_checkpoints,
@@ -506,7 +506,7 @@ class History:
                 *self.named.values(),
                 *self._stand_ins(),
                 *self.retention.older(self.view.policy.keep_older),
-                *self.retention.next_after(audited),
+                *(step for mark in audited for step in self.retention.next_after(mark)),
             ),
             reach=(
                 provable,

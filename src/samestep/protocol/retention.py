@@ -59,9 +59,9 @@ class Retention:
             steps.update(list(firsts.values())[-2:])
         return steps
 
-    def next_after(self, mark: int | None) -> list[int]:
+    def next_after(self, mark: int) -> list[int]:
         """The checkpoint that a mark which trails the job comes to next, if there is one."""
-        return [] if mark is None else sorted(step for step in self.kept if step > mark)[:1]
+        return sorted(step for step in self.kept if step > mark)[:1]
 
     def review(
         self, index: int, *, latest: int, usable: int, pinned: Iterable[int], reach: Iterable[int]

@@ -5,7 +5,6 @@ The job commits nothing until it has passed, however often it is resumed.
 """
 
 from collections import Counter
-from collections.abc import Collection
 
 from samestep.core.entries import (
     Commit,
@@ -24,18 +23,6 @@ from samestep.core.entries import (
 from samestep.core.errors import Cause
 
 
-def host_name(machine: Machine) -> str:
-    return machine.home.partition(":/")[0].partition("#")[0]
-
-
-def host_address(machine: Machine) -> str:
-    return machine.address.rpartition(":")[0]
-
-
-def host_number(machine: Machine) -> str:
-    return str(machine.host_number)
-
-
 class SuspectRecord:
     def __init__(self) -> None:
         self.latest: dict[str, Finding] = {}  # By the machine's home, like the next three.
@@ -46,7 +33,6 @@ class SuspectRecord:
         self.tie: Tie | None = None  # It is set until a finding breaks it.
         self.failure = ""  # Why a review has failed. Only a fork gets past that.
         self._machines: tuple[Machine, ...] = ()
-        self._found_among: tuple[Machine, ...] = ()  # Those at the last finding or tie.
         self._company: dict[str, set[str]] = {}  # By a suspect's home, those seen beside it.
         self._run = 0
         self._view = self._found_in = 0  # The current view, and that of the last finding or tie.
@@ -56,21 +42,19 @@ class SuspectRecord:
         """The latest step at which the review may begin. None if there is no review."""
         return min((each.sound_at for each in (*self.in_review, self.tie) if each), default=None)
 
-    def benched(self, present: Collection[Machine]) -> set[str]:
-        """The machines that could repeat their own mistake in the review, and so hide it.
-
-        A suspect may come back with another folder. So any new one on its host counts as the
-        suspect, unless the job had no other host.
-        """
+    @property
+    def benched(self) -> set[str]:
+        """The homes of the machines that could repeat their own mistake in the review."""
         named = [each.machine for each in self.in_review if each.what.is_work]
         named += (each.machine for each in (self.tie.claims if self.tie else ()))
-        if not (homes := {each.home for each in named}):
-            return homes
-        old = {each.home for each in self._found_among}
-        for host in host_name, host_address, host_number:
-            if len({*map(host, self._found_among)}) > 1:
-                return homes | ({x.home for x in present if host(x) in map(host, named)} - old)
-        return homes
+        return {each.home for each in named}
+
+    def doubting_slots(self, step: int) -> list[Finding]:
+        """The findings that put this committed step's slots in doubt.
+
+        A suspect may come back under any name, so the review computes those on two machines.
+        """
+        return [x for x in self.in_review if x.what is Wrong.SLOT and x.sound_at <= step]
 
     @property
     def compares_states(self) -> bool:
@@ -99,11 +83,13 @@ class SuspectRecord:
     def is_another(self, machine: Machine, finding: Finding) -> bool:
         """Whether it is not that finding's machine, come back under another home.
 
-        It has been in a view with that one, or is reviewing its steps.
+        It has been in a view with that one, or has other hardware, or is reviewing its state.
         """
         home = finding.machine.home
-        is_reviewer = finding in self.in_review
-        return machine.home != home and (is_reviewer or machine.home in self._company[home])
+        is_known = machine.home in self._company[home]
+        is_known |= machine.is_apart_from(finding.machine.hardware)
+        is_reviewer = finding in self.in_review and not finding.what.is_work
+        return machine.home != home and (is_known or is_reviewer)
 
     def predates_review(self, view: int) -> bool:
         """Whether that view's workers could take the job past the review without making it."""
@@ -111,7 +97,7 @@ class SuspectRecord:
 
     def apply(self, entry: Entry) -> None:
         if isinstance(entry, Finding | Tie):
-            self._found_in, self._found_among = self._view, self._machines
+            self._found_in = self._view
         match entry:
             case Commit() | Trial() | Finish():
                 self.in_review, self.tie = [], None

@@ -37,9 +37,7 @@ class Term:
         self.port, self.history = port, history
         self.roster = Roster(port.now(), view.policy if view else None)
         self.roster.shortfall = self._shortfall
-        self.roster.benched = lambda: history.suspects.benched(
-            [each.machine for each in self.roster.heartbeats.values()]
-        )
+        self.roster.benched = lambda: history.suspects.benched
         self._refusal = ""
         self.directive = Directive(
             number,

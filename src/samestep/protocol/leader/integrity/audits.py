@@ -11,7 +11,8 @@
     the same in that retry              a halt, for the program prevents audits
 
 A replayed step whose sums are not the ledger's is also run again with every slot on three machines,
-once, since the ledger cannot say whose slot was wrong.
+once, since the ledger cannot say whose slot was wrong. A review of slots has each on two machines,
+and on three if those differ.
 
 Each step adds the job's fraction of its slots to a credit, and an audit is made once that pays for
 a slot on every worker. All of it follows from the ledger, so a new leader goes on alike. See
@@ -45,6 +46,7 @@ from samestep.protocol.layout import contributors
 from samestep.protocol.leader.integrity import suspects, verdicts
 from samestep.protocol.leader.integrity.proofs import fork_before
 from samestep.protocol.leader.integrity.verdicts import Said
+from samestep.protocol.leader.recovery.roll_call import EndOfView
 from samestep.protocol.leader.term import Term
 from samestep.protocol.tally import Tally
 
@@ -53,6 +55,8 @@ SPIKE = 4  # An odd norm is over so many times the largest recent one,
 _LEAST_NORMS = 8  # of at least so many.
 _MOST_DISPUTES = 64  # The slots whose opinions a `Doubt` keeps.
 _NO_REPEATS = Audit()
+_NO_THIRD = " The job has no third machine to tell which is right."
+_NO_MAJORITY = " A third opinion did not single out a machine."
 
 
 class Audits:
@@ -70,6 +74,8 @@ class Audits:
         history, record = self._term.history, self._record
         if self._is_inquest(step):
             return Audit(0, record.turn, is_whole=True, auditors=2)
+        if _is_reviewed(self._term, step):
+            return Audit(0, record.turn, is_whole=True)
         if step < history.cursor or history.start is None:
             return None
         if record.doubt:
@@ -82,17 +88,12 @@ class Audits:
         rounds = 0 if is_busy else int(self._credit / self._round_cost + 1e-9)
         return Audit(rounds, record.turn) if rounds else _NO_REPEATS
 
-    def judge(self, tally: Tally) -> Doubt | Finding | None:
-        """The entry that takes the place of the step's commit, if any. Raises `MustHalt`."""
+    def judge(self, tally: Tally) -> Doubt | Finding | EndOfView | None:
+        """What takes the place of the step's commit, if any. Raises `MustHalt`."""
         term, record = self._term, self._record
         is_new = term.directive.action is Action.RUN and not term.directive.replayed
-        if self._is_inquest(tally.step):
-            slots = self._opinions(tally)
-            verdict = verdicts.weigh(slots, {})
-            if verdict.blames_program or not verdict.outvoted:
-                return None
-            term.inquest = None
-            return self._convict(verdict, slots)
+        if term.directive.action is Action.RUN and not is_new:
+            return self._judge_replay(tally)
         # A proof that fails is settled by a trial.
         if not is_new or tally.dispute or not (tally.audits or record.doubt):
             return None
@@ -104,7 +105,7 @@ class Audits:
             return self._decide(tally, record.doubt, slots) or self._shortfall(tally, slots)
         disputed = [x for x in slots.values() if verdicts.first_difference(x) is not None]
         if disputed and len(self._view.machines) < 3:
-            raise self._halt(disputed[0], " The job has no third machine to tell which is right.")
+            raise self._halt(disputed[0], _NO_THIRD)
         if disputed:
             said = (each for slot in disputed[:_MOST_DISPUTES] for each in slot)
             return Doubt(tally.step, Grounds.DISPUTE, _digest(tally), term.port.date(), tuple(said))
@@ -112,6 +113,26 @@ class Audits:
         if not is_checked and len(tally.machines) > 1 and (cause := self._oddness(tally)):
             return Doubt(tally.step, cause, _digest(tally), term.port.date())
         return self._shortfall(tally, slots)
+
+    def _judge_replay(self, tally: Tally) -> Finding | EndOfView | None:
+        term, step = self._term, tally.step
+        slots, is_inquest = self._opinions(tally), self._is_inquest(step)
+        if is_inquest:
+            verdict = verdicts.weigh(slots, {})
+            if verdict.outvoted and not verdict.blames_program:
+                term.inquest = None
+                return self._convict(verdict, slots)
+        if not suspects.reviews_slots(term.history, step):
+            return None
+        disputed = [x for x in slots.values() if verdicts.first_difference(x) is not None]
+        if disputed and opens_inquest(term, self._view):
+            return EndOfView(f"to compute step {step} on three machines", planned=True)
+        if disputed:
+            raise self._halt(disputed[0], _NO_MAJORITY if is_inquest else _NO_THIRD)
+        is_by_step = any(each.is_by_step for each in tally.audits.values())
+        alone = verdicts.unseconded(slots, is_by_step=is_by_step)
+        suspects.require_others(term.history, step, alone if slots else self._view.machines)
+        return None
 
     def _shortfall(self, tally: Tally, slots: dict[int, list[Said]]) -> Doubt | None:
         """A repeat may fail once for a passing cause, such as a read, or a faulty machine."""
@@ -212,7 +233,7 @@ class Audits:
         verdict = verdicts.weigh(now, before)
         if verdict.blames_program:
             first = next(iter(before.values()))
-            raise self._halt(first, " A third opinion did not single out a machine.")
+            raise self._halt(first, _NO_MAJORITY)
         return self._convict(verdict, now | before)
 
     def _convict(self, verdict: verdicts.Verdict, slots: dict[int, list[Said]]) -> Finding | None:
@@ -262,10 +283,17 @@ def _may_inquire(term: Term, view: View, step: int) -> bool:
     """
     history, policy = term.history, term.roster.policy
     slots_move = policy.pool or term.balances if policy.audit is None else policy.audit > 0
+    if _is_reviewed(term, step):
+        return len(view.machines) >= 3
     is_possible = slots_move and len(view.machines) >= 3 and policy.recover is not Recover.ORIGIN
     has_suspect = any(each.home in history.suspects.latest for each in view.machines)
     doubts_program = history.edited or (history.trial and not has_suspect)
     return is_possible and step < history.cursor and not doubts_program
+
+
+def _is_reviewed(term: Term, step: int) -> bool:
+    may_repeat = term.roster.policy.recover is not Recover.ORIGIN
+    return may_repeat and bool(suspects.reviews_slots(term.history, step))
 
 
 def extra_work(term: Term) -> float:

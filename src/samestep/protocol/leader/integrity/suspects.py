@@ -15,6 +15,7 @@ If the review gives other results than the ledger holds, the job halts, and so d
 """
 
 from collections.abc import Collection, Mapping, Sequence
+from itertools import product
 from math import inf
 
 from msgspec.structs import replace
@@ -57,24 +58,34 @@ def convict(
     seats = (_ranks(machine, view.machines) for view in reversed(history.recent_views))
     ranks = ranks or next(filter(None, seats), range(-1, 0))
     odd, own = odd_ranks or ranks, known.latest.get(machine.home)
+    # A reviewer may be the suspect under another name. It is left out too, and acquits nobody.
+    is_reviewer = what is Wrong.SLOT and bool(reviews_slots(history, step))
     for other in known.latest.values():
         is_again = other.what is what and other.rank in odd and not other.is_final
         if is_again and known.is_another(machine, other):
-            raise Acquittal(
+            reason = (
                 f"{other.difference} Rank {other.rank} then went to another machine, and differed "
                 f"again at step {step}. So the cause is the program, and not the hardware. Mend "
                 f"it, and go on with {fork_before(history, other.sound_at)}."
             )
+            if is_reviewer:
+                raise MustHalt(Exit.NOT_REPRODUCIBLE, reason, Cause.NEEDS_FORK)
+            raise Acquittal(reason)
     is_moved = own is not None and own.rank not in ranks
     is_crowded = _is_crowded(term, [machine])
     doubt = doubt or _CROWDED * is_crowded or _UNMOVED * (own is not None and not is_moved)
     is_final = is_moved and not doubt
-    if known.in_review and not is_final:
+    if known.in_review and not (is_final or is_reviewer):
         raise MustHalt(Exit.NOT_REPRODUCIBLE, difference)
     if sound_at < history.cursor:  # A wrong slot may have come from a wrong state.
         sound_at = max(min(sound_at, history.checks.step), history.origin)
     date = term.port.date()
     return Finding(machine, min(odd), step, what, sound_at, difference, date, doubt, is_final)
+
+
+def reviews_slots(history: History, step: int) -> list[Finding]:
+    """The findings for which this step is replayed with every slot on two machines."""
+    return history.suspects.doubting_slots(step) if step < history.cursor else []
 
 
 def together(term: Term, findings: Sequence[Finding]) -> Finding:
@@ -136,7 +147,7 @@ def reseated(history: History, machines: tuple[Machine, ...]) -> tuple[Machine, 
 def for_review(term: Term, machines: tuple[Machine, ...]) -> tuple[Machine, ...] | None:
     """These machines, less those that the review must do without. None if it cannot."""
     known, roster = term.history.suspects, term.roster
-    benched, cursor = known.benched(machines), term.history.cursor
+    benched, cursor = known.benched, term.history.cursor
     rest = tuple(each for each in machines if each.home not in benched)
     if rest == machines or (rest and roster.fixed_slots and not roster.shortfall(rest)):
         return rest
@@ -164,6 +175,21 @@ def _ranks(machine: Machine, machines: Sequence[Machine]) -> range:
 
 
 # How a review ends.
+
+
+def require_others(history: History, step: int, alone: Collection[Machine]) -> None:
+    """These have computed slots of the review with no second opinion. Raises `MustHalt`."""
+    for finding, machine in product(reviews_slots(history, step), alone):
+        if not history.suspects.is_another(machine, finding):
+            first = history.suspects.sound_at or 0
+            raise MustHalt(
+                Exit.NOT_REPRODUCIBLE,
+                f"{story(finding)}, so the steps from {first} on are in doubt. The machine at "
+                f"{machine.address} may be the same one, so a second machine must repeat its slots "
+                f"of step {step}, and none could. Resume with two machines or more, or compute "
+                f"those steps anew, on sound machines, with {fork_before(history, first)}.",
+                Cause.NEEDS_FORK,
+            )
 
 
 def widened(term: Term) -> Finding | None:

@@ -66,6 +66,13 @@ def unchecked(slots: dict[int, list[Said]], *, is_by_step: bool) -> list[int]:
     ]
 
 
+def unseconded(slots: dict[int, list[Said]], *, is_by_step: bool) -> set[Machine]:
+    """The holders of the slots that were not repeated, or to no avail."""
+    in_vain = unchecked(slots, is_by_step=is_by_step)
+    lone = (said for slot, said in slots.items() if len(said) == 1 or slot in in_vain)
+    return {machine for said in lone for machine, opinion in said if opinion.is_own}
+
+
 def _sizes(said: Sequence[Said]) -> tuple[int, int]:
     """The last stage that the holder shares with another machine, and the last of all its own."""
     holder, own = next(each for each in said if each[1].is_own)

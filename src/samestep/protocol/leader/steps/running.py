@@ -24,7 +24,7 @@ from samestep.core.messages.agents import (
 )
 from samestep.protocol.agreement import Agreement
 from samestep.protocol.layout import among_contributors, may_leave_one, vote_heads
-from samestep.protocol.leader.integrity import odd_states, proofs
+from samestep.protocol.leader.integrity import odd_states, proofs, suspects
 from samestep.protocol.leader.integrity.audits import Audits
 from samestep.protocol.leader.membership import departures, entering
 from samestep.protocol.leader.membership.cover import Cover
@@ -465,7 +465,7 @@ class Running:
         ends = term.stop_requested or (policy.until is not None and step + 1 >= policy.until)
         is_plain = step != history.limit and step != self._self_test_step
         is_plain &= not (history.audits.is_disputed and step == history.cursor)
-        is_plain &= not history.suspects.compares_states
+        is_plain &= not (history.suspects.compares_states or suspects.reviews_slots(history, step))
         return ends or not is_plain or history.skips(step) or policy.keeps(step)
 
     def _open(self, step: int) -> Directive:
