@@ -11,5 +11,6 @@ import torch._dynamo  # noqa: F401
 
 from samestep.torch.body import LossFunction
 from samestep.torch.loop import backward, train
+from samestep.torch.reductions import reduce, reduced
 
-__all__ = ["LossFunction", "backward", "train"]
+__all__ = ["LossFunction", "backward", "reduce", "reduced", "train"]

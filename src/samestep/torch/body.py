@@ -17,11 +17,12 @@ from samestep.core.errors import UsageError
 from samestep.device import cuda
 from samestep.state.state import State
 from samestep.state.weak import Reference, weak
-from samestep.torch import sums
+from samestep.torch import reductions, sums
 from samestep.torch.buckets import Sender, plan_buckets
 from samestep.torch.buffers import Buffers, Changes, Values
 from samestep.torch.extras import SlotExtras, StepExtras, exchange_extras
 from samestep.torch.graphs import GraphCheck, Graphless
+from samestep.torch.in_vain import StepChanges
 from samestep.torch.inventory import Inventory
 from samestep.torch.means import Means
 from samestep.torch.outcome import PendingUpdate
@@ -43,7 +44,7 @@ _BUFFERS = "buffers"
 # A slot that has extras (see `samestep.torch.extras`) adds this to its first flag of `_USED`. It is
 # more than any number of slots, so the two sums can be told apart.
 _HAS_EXTRAS = 1 << 32
-# And this, if it has further sums. There is room only for the first slots to say so.
+# And this, if it has further sums or tensors. There is room only for the first slots to say so.
 _HAS_SUMS, _SLOTS_THAT_TELL = 1 << 21, 2047
 
 
@@ -94,6 +95,7 @@ class _Pass:
         self._body, self._step, self._prefix, self._initialized = body, step, prefix, initialized
         self._inventory = Inventory(body.model, body.state)
         self._buffers = Buffers(self._inventory)
+        self._buffer_changes = StepChanges(self._buffers, step, prefix + "changed buffers")
         sharded = body.shards.names if body.shards else {}
         whole = {each: name for each, name in self._inventory.inside.items() if each not in sharded}
         self._buckets = plan_buckets(whole, prefix + "grad.")
@@ -101,6 +103,7 @@ class _Pass:
         self._parameters += sharded
         self._extras: dict[int, SlotExtras] = {}
         self._sums: dict[int, bytes] = {}
+        self._tensors: dict[int, reductions.SlotTensors] = {}
         self._graphless = Graphless.NONE
         body.begin(self._inventory)
         self._without_gradients = [each for each in self._inventory.untrained if each.grad is None]
@@ -109,8 +112,12 @@ class _Pass:
         self._clear_gradients()
         with homes_kept(self._inventory.names, self._body.memory):
             for part in self._step.parts:
-                with self._buffers.restored_afterwards(self._initialized if part.slot else None):
-                    self._run_slot(part)
+                start = self._initialized if part.slot else None
+                tensors = self._tensors[part.slot] = reductions.SlotTensors()
+                self._buffer_changes.before_slot()
+                with self._buffers.restored_afterwards(start), reductions.taking(tensors):
+                    self._run_slot(part, tensors)
+                    self._buffer_changes.after_slot(part)
                 self._clear_gradients()
 
     def initialized_buffers(self) -> Changes | None:
@@ -131,7 +138,10 @@ class _Pass:
         has_extras, flags = np.divmod(self._result(_USED), _HAS_EXTRAS)
         has_sums, counts = np.divmod(flags, _HAS_SUMS)
         wanted = has_sums[0] or (step.slots > _SLOTS_THAT_TELL and self._any_slot_has_sums())
-        further = sums.add_up(step, self._prefix + "sums.", self._sums) if wanted else {}
+        further, forms = (
+            sums.add_up(step, self._prefix + "sums.", self._sums) if wanted else ({}, {})
+        )
+        reduced = reductions.exchange(step, self._prefix + "reduced.", forms, self._tensors)
         step.metrics = {sums.LOSS: mean_loss} | further
         means = Means(total_weight or 1.0)
         means.receive(step, self._buckets)
@@ -155,13 +165,15 @@ class _Pass:
             touched=extras.touched,
             buffers=buffers,
             new_buffers=self._changes(new_buffers),
+            lost_changes=self._buffer_changes.lost(),
+            reduced=reduced,
             unshared=self._body.unshared,
         )
         if self._body.shards:
             self._body.shards.end_body(step, outcome)
         return outcome
 
-    def _run_slot(self, part: Part) -> None:
+    def _run_slot(self, part: Part, tensors: reductions.SlotTensors) -> None:
         """Runs one slot, and contributes all but its extras."""
         graphs = self._body.graphs
         # Whatever mode the function sets must not reach the slots that this rank runs next.
@@ -205,12 +217,13 @@ class _Pass:
         used = sender.used | in_pieces
         flags = np.array([each in used for each in self._parameters] or [False], np.int64)
         flags[0] += _HAS_EXTRAS if extras else 0
-        flags[0] += _HAS_SUMS if further is not None and part.slot < _SLOTS_THAT_TELL else 0
-        self._sums[part.slot] = sums.encoded(further or {})
+        has_sums = further is not None or tensors.forms
+        flags[0] += _HAS_SUMS if has_sums and part.slot < _SLOTS_THAT_TELL else 0
+        self._sums[part.slot], tensors.weight = sums.encoded(further or {}, tensors.forms), weight
         part.contribute(self._prefix + _USED, flags)
 
     def _any_slot_has_sums(self) -> bool:
-        topic, none = self._prefix + "has sums", sums.encoded({})
+        topic, none = self._prefix + "has sums", sums.encoded({}, {})
         for part in self._step.parts:
             part.note_from_all(topic, np.array([self._sums[part.slot] != none]))
         return bool(self._step.noted(topic).any())

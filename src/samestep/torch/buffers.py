@@ -14,7 +14,8 @@ from typing import Any, NamedTuple, cast
 import numpy as np
 import torch
 from numpy.typing import NDArray
-from torch import Tensor
+from torch import Tensor, nn
+from xxhash import xxh3_64_intdigest
 
 from samestep.core.errors import UsageError
 from samestep.device import arrays, cuda
@@ -33,6 +34,16 @@ class Changes(NamedTuple):
 
     values: Values
     sources: list[list[int]]  # See `Buffers.sources`.
+
+
+class Place(NamedTuple):
+    module: nn.Module
+    name: str
+    title: str  # As in the state_dict.
+
+    def tensor(self) -> Tensor | None:
+        """What the layer has there now. TorchScript's `_buffers` has no `get`."""
+        return self.module._buffers[self.name] if self.name in self.module._buffers else None
 
 
 class Buffers:
@@ -56,6 +67,17 @@ class Buffers:
 
     def copy(self) -> Values:
         return list(map(_copy, self._current()))
+
+    def places(self) -> list[Place]:
+        return [Place(m, x, f"{self._names[m]}.{x}".lstrip(".")) for m, x, _ in self._places]
+
+    def digests(self, places: list[Place]) -> NDArray[np.int64]:
+        """A number of 63 bits for each of these buffers, as it is now."""
+        tensors = [each.tensor() for each in places]
+        values = [x if x is None else _copy(x) if cuda.holds(x) else as_array(x) for x in tensors]
+        bits = iter(_bits(values))
+        digests = [0 if each is None else xxh3_64_intdigest(next(bits)) >> 1 for each in values]
+        return np.array(digests, np.int64)
 
     def sources(self) -> NDArray[np.int64]:
         """Two numbers for each buffer: which buffer had its tensor before, and which its memory.

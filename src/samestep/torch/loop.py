@@ -11,9 +11,11 @@ from torch.optim import Optimizer
 from samestep.core.errors import UsageError
 from samestep.torch.body import Body, LossFunction
 from samestep.torch.checks import LostGradientCheck, NanCheck
+from samestep.torch.in_vain import InVainCheck
 from samestep.torch.inventory import Inventory, Successors
 from samestep.torch.outcome import PendingUpdate
 from samestep.torch.placeholders import AppliedGradients
+from samestep.torch.reductions import offering
 from samestep.torch.sharded.optimizer import ShardedOptimizer
 from samestep.torch.sharded.parameters import Parameters
 from samestep.torch.shared.sharing import Sharing
@@ -167,13 +169,17 @@ def _steps(
     loop: Iterator[tuple[Step, PendingUpdate]],
     around_pass: Callable[[Step, PendingUpdate], AbstractContextManager[None]],
 ) -> _Steps:
-    nans = NanCheck()
+    nans, in_vain = NanCheck(), InVainCheck()
     steps = cast(Generator[tuple[Step, PendingUpdate], None, None], iter(loop))
     for step, outcome in steps:
         outcome.set_buffers()
         nans.before_update(step.number, outcome.trained)
         try:
-            with around_pass(step, outcome):
+            with (
+                offering(outcome.reduced),
+                in_vain.around_pass(outcome.buffers, outcome.lost_changes),
+                around_pass(step, outcome),
+            ):
                 yield step, outcome.loss
         except GeneratorExit:
             # Python drops an error that is raised while a generator closes. So this one is thrown

@@ -8,8 +8,9 @@ import torch
 from torch import Tensor
 
 from samestep.state.torch.derived import derived_of
-from samestep.torch.buffers import Buffers, Changes
+from samestep.torch.buffers import Buffers, Changes, Place
 from samestep.torch.extras import as_sparse
+from samestep.torch.in_vain import Lost
 from samestep.torch.inventory import Inventory, Names
 from samestep.torch.means import Means
 from samestep.torch.unshared import UnsharedLeaves
@@ -24,6 +25,8 @@ class PendingUpdate:
     touched: dict[Tensor, Tensor]
     buffers: Buffers
     new_buffers: Changes
+    lost_changes: dict[Place, Lost]
+    reduced: dict[str, Tensor]
     unshared: UnsharedLeaves
     _has_set_buffers: bool = False
 
