@@ -88,33 +88,43 @@ class Inventory:
 
 
 class Successors:
-    """The model and the optimizer that by now have the places in `state` of the given ones."""
+    """The model and the optimizers that by now have the places in `state` of the given ones."""
 
-    def __init__(self, model: nn.Module, optimizer: Optimizer, state: dict[Any, Any]) -> None:
-        self._model, self._optimizer, self._state = model, optimizer, state
+    def __init__(
+        self, model: nn.Module, optimizers: list[Optimizer], state: dict[Any, Any]
+    ) -> None:
+        self._model, self._state = model, state
         found = list(parts(state))
-        self._of_model, self._of_optimizer = _places(model, found), _places(optimizer, found)
+        self._of_model = _places(model, found)
+        self._of_optimizers = [(each, _places(each, found)) for each in optimizers]
 
-    def optimizer(self) -> Optimizer:
-        found = self._now(self._of_optimizer, Optimizer)
+    def optimizers(self) -> list[Optimizer]:
+        return [self._optimizer(*each) for each in self._of_optimizers]
+
+    def _optimizer(self, given: Optimizer, places: set[str]) -> Optimizer:
+        found = self._now(places, Optimizer)
         if len(found) > 1:
             raise UsageError(
                 f"the state's keys {sorted(found.values())} held the optimizer of `train`, and now "
                 "hold different ones. Replace it under all its keys, or use `backward`"
             )
-        return next(iter(found), self._optimizer)
+        return next(iter(found), given)
 
-    def model(self, optimizer: Optimizer) -> nn.Module:
-        """The one that the optimizer trains. Another may be a copy, such as the best so far."""
+    def model(self, optimizers: list[Optimizer]) -> nn.Module:
+        """The one that the optimizers train. Another may be a copy, such as the best so far."""
         found = dict.fromkeys([self._model, *self._now(self._of_model, nn.Module)])
         if len(found) == 1:
             return self._model
-        trained = set(parameters_of(optimizer))
+        trained = held_by(optimizers)
         return max(found, key=lambda each: len(trained.intersection(each.parameters())))
 
     def _now(self, places: set[str], kind: type[Kind]) -> dict[Kind, str]:
         held = ((part.get(), part.name) for part in parts(self._state) if part.name in places)
         return {each: name for each, name in held if isinstance(each, kind)}
+
+
+def held_by(optimizers: Iterable[Optimizer]) -> set[Tensor]:
+    return {each for optimizer in optimizers for each in parameters_of(optimizer)}
 
 
 def _places(value: object, found: list[Content]) -> set[str]:

@@ -1,8 +1,8 @@
 """The loops that the program sees: each committed step, with checks around its update."""
 
 import math
-from collections.abc import Callable, Generator, Iterator
-from contextlib import AbstractContextManager, contextmanager, suppress
+from collections.abc import Callable, Generator, Iterator, Sequence
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from typing import Any, cast
 
 from torch import Tensor, nn
@@ -21,6 +21,7 @@ from samestep.torch.sharded.parameters import Parameters
 from samestep.torch.shared.sharing import Sharing
 from samestep.torch.shared.update import Update
 from samestep.torch.sums import GRAD_NORM
+from samestep.torch.untrained import UntrainedCheck
 from samestep.worker.job import Job
 from samestep.worker.one_loop import one_loop
 from samestep.worker.prepare.preparers import PREPARERS, Prepare
@@ -34,7 +35,7 @@ _Steps = Iterator[tuple[Step, Tensor]]
 def train(
     job: Job,
     model: nn.Module,
-    optimizer: Optimizer,
+    optimizer: Optimizer | Sequence[Optimizer],
     loss: LossFunction,
     clip: float | Callable[[], float | None] | None = None,
     *,
@@ -54,17 +55,18 @@ def train(
     machine's workers hold one copy of the optimizer's state, and share the update.
     The gradients are gone by then, and a loop that uses one is stopped.
     `step.metrics["grad_norm"]` is their norm before clipping. If the loop changes the clip, pass a
-    function that returns it.
+    function that returns it. Several optimizers are given as a list, and step in its order.
 
     With `shard`, the optimizer's state is cut into pieces that each lie on `copies` machines, and
     a bfloat16 model has float32 master weights there. The norm is then that of `samestep.Sharded`,
     and `round_sums` is as there.
     """
     body = _body(job, model, loss)
-    if not isinstance(optimizer, Optimizer):
+    optimizers = _listed(optimizer)
+    if shard and len(optimizers) > 1:
         raise UsageError(
-            f"optimizer must be a torch.optim.Optimizer, not a {type(optimizer).__name__}; "
-            "the call is train(job, model, optimizer, loss)"
+            f"shard=True takes one optimizer, and was given {len(optimizers)}. Pass the one with "
+            "the largest state, and call the others' step() in the loop"
         )
     if round_sums and not shard:
         raise UsageError("round_sums needs shard=True")
@@ -73,22 +75,24 @@ def train(
         return _limit(clip() if callable(clip) else clip)
 
     limit()
-    if any(scaler.is_enabled() for scaler in Inventory(model, body.state).scalers):
+    inventory = Inventory(model, body.state)
+    if any(scaler.is_enabled() for scaler in inventory.scalers):
         raise UsageError("a GradScaler must make the update itself, so use `backward`, not `train`")
-    current = Successors(model, optimizer, body.state)
-    sharing, applied = Sharing(session()), AppliedGradients(current.optimizer)
+    current = Successors(model, optimizers, body.state)
+    sharing, applied = Sharing(session()), AppliedGradients(current.optimizers)
+    untrained = UntrainedCheck(inventory, current.optimizers, last_step=job._limit - 1)
     last: Optimizer | None = None
 
     def update(step: Step, outcome: PendingUpdate) -> AbstractContextManager[None]:
         nonlocal last
-        now = current.optimizer()
+        now = current.optimizers()
         clipped = outcome.inventory.model_parameters
         if (successor := current.model(now)) is not model:
             clipped = [*successor.parameters()]
         step.metrics[GRAD_NORM] = Update(sharing, outcome, now, clipped, limit()).run(
-            step.number, is_first=now is not last
+            step.number, is_first=now[0] is not last
         )
-        last = now
+        last = now[0]
         return applied.hidden(outcome.trained, clipped)
 
     @contextmanager
@@ -97,7 +101,7 @@ def train(
         step.metrics[GRAD_NORM] = body.shards.begin_pass(outcome)
         with applied.hidden(outcome.trained, outcome.inventory.model_parameters):
             yield
-        if current.optimizer() is not optimizer:
+        if current.optimizers() != optimizers:
             raise UsageError(
                 "the loop replaced the optimizer, but with shard=True its state lies with the "
                 "holders. Change the settings in its param_groups instead"
@@ -105,18 +109,18 @@ def train(
         body.shards.check()
 
     def sharded_steps() -> _Steps:
-        first = Parameters(model, optimizer)
+        first = Parameters(model, optimizers[0])
         job._loop.arrive()  # A restore needs the optimizer's own `state`.
         state = session().state
         assert state is not None
         body.shards = ShardedOptimizer(
-            model, optimizer, first, state, limit, copies, round_sums=round_sums
+            model, optimizers[0], first, state, limit, copies, round_sums=round_sums
         )
         job.shard(body.shards.sharded)
-        yield from _steps(loop, sharded_update)
+        yield from _steps(loop, sharded_update, untrained)
 
     loop = job.steps(body, prepare=prepare, preparers=preparers)
-    return sharded_steps() if shard else _steps(loop, update)
+    return sharded_steps() if shard else _steps(loop, update, untrained)
 
 
 @one_loop
@@ -155,6 +159,19 @@ def _body(job: Job, model: nn.Module, loss: LossFunction) -> Body:
     return Body(model, loss, state, range(job._first_step, job._limit))
 
 
+def _listed(given: Any) -> list[Optimizer]:
+    optimizers = list(given) if isinstance(given, list | tuple) and given else [given]
+    for each in optimizers:
+        if not isinstance(each, Optimizer):
+            raise UsageError(
+                f"optimizer must be a torch.optim.Optimizer, not a {type(each).__name__}; "
+                "the call is train(job, model, optimizer, loss), with one optimizer or several"
+            )
+    if len(set(map(id, optimizers))) < len(optimizers):
+        raise UsageError("the list has an optimizer twice, which would apply each gradient twice")
+    return optimizers
+
+
 def _limit(clip: Any) -> float | None:
     try:
         limit = None if clip is None else float(clip)
@@ -168,6 +185,7 @@ def _limit(clip: Any) -> float | None:
 def _steps(
     loop: Iterator[tuple[Step, PendingUpdate]],
     around_pass: Callable[[Step, PendingUpdate], AbstractContextManager[None]],
+    untrained: UntrainedCheck | None = None,
 ) -> _Steps:
     nans, in_vain = NanCheck(), InVainCheck()
     steps = cast(Generator[tuple[Step, PendingUpdate], None, None], iter(loop))
@@ -179,12 +197,13 @@ def _steps(
                 offering(outcome.reduced),
                 in_vain.around_pass(outcome.buffers, outcome.lost_changes),
                 around_pass(step, outcome),
+                untrained.around_pass(step, outcome) if untrained else nullcontext(),
             ):
                 yield step, outcome.loss
         except GeneratorExit:
             # Python drops an error that is raised while a generator closes. So this one is thrown
             # into the job's loop, which keeps it and raises it when the job ends.
-            if error := nans.find():
+            if error := nans.find() or (untrained and untrained.find()):
                 with suppress(UsageError):
                     steps.throw(error)
             raise

@@ -16,8 +16,8 @@ from torch.optim import Optimizer
 from torch.utils.hooks import RemovableHandle, unserializable_hook
 
 from samestep.core.errors import UsageError
-from samestep.state.tensors import parameters_of
 from samestep.torch.buckets import gradient_dtype
+from samestep.torch.inventory import held_by
 
 # What `zero_grad`, `Module.to` and `deepcopy` call. Each changes nothing, and gives it back.
 _ZEROING = {"zero_", "_foreach_zero_"}
@@ -77,14 +77,14 @@ class _Hidden(NamedTuple):
 class AppliedGradients:
     """The placeholders for the gradients that `train` has applied before the loop's pass."""
 
-    def __init__(self, optimizer: Callable[[], Optimizer]) -> None:
-        self._optimizer = optimizer
+    def __init__(self, optimizers: Callable[[], list[Optimizer]]) -> None:
+        self._optimizers = optimizers
         self._last: dict[Tensor, _Hidden] = {}  # Kept, since making them takes 20 us each.
         self._has_own_backward = False
 
     @contextmanager
     def hidden(self, trained: dict[Tensor, str], in_model: list[Tensor]) -> Iterator[None]:
-        own = set(parameters_of(self._optimizer()))
+        own = held_by(self._optimizers())
         names = {each: name for each, name in trained.items() if each in own and each.requires_grad}
         for each, old in list(self._last.items()):
             if each not in names or old.form != _form(each):
@@ -106,7 +106,7 @@ class AppliedGradients:
     def _refuse_to_hold_layers_still(self, names: dict[Tensor, str], in_model: set[Tensor]) -> None:
         """Clearing only some gradients is meant to keep them from the update, which has been made.
 
-        The `zero_grad` of the optimizer or of the model is harmless. So is clearing the gradient of
+        The `zero_grad` of an optimizer or of the model is harmless. So is clearing the gradient of
         a parameter that the pass has frozen, resized or taken out of the optimizer.
         """
         is_cleared = {
@@ -115,11 +115,12 @@ class AppliedGradients:
         }
         if not any(is_cleared.values()):
             return
-        own = set(parameters_of(self._optimizer()))
+        own = held_by(optimizers := self._optimizers())
         live = {x for x in own & names.keys() if x.requires_grad and self._last[x].form == _form(x)}
         cleared = {each for each in live if is_cleared[each]}
-        if cleared and cleared not in (live, live & in_model):
-            name = next(name for each, name in names.items() if each in cleared)
+        wholes = [live & in_model, *(live & held_by([each]) for each in optimizers)]
+        if some := cleared.difference(*(each for each in wholes if each <= cleared)):
+            name = next(name for each, name in names.items() if each in some)
             raise UsageError(
                 f"the loop clears the gradient of {name!r} and not all others, but `train` has "
                 "already applied it. To hold a layer still, set its requires_grad to False, or "

@@ -13,6 +13,7 @@ from torch.optim import Optimizer
 
 from samestep.device import cuda
 from samestep.torch.buckets import gradient_dtype
+from samestep.torch.inventory import held_by
 from samestep.torch.outcome import PendingUpdate
 from samestep.torch.shared.clipping import clip_factor, norm_of, total_norm, unclipped_norm
 from samestep.torch.shared.entries import WEIGHT, Entry, list_entries
@@ -39,12 +40,13 @@ class Update:
         self,
         sharing: Sharing,
         outcome: PendingUpdate,
-        optimizer: Optimizer,
+        optimizers: list[Optimizer],
         parameters: list[Tensor],
         clip: float | None,
     ) -> None:
-        """`parameters` are the model's, which are clipped."""
-        self._sharing, self._outcome, self._optimizer = sharing, outcome, optimizer
+        """`parameters` are the model's, which are clipped. Only the first optimizer is shared."""
+        self._sharing, self._outcome = sharing, outcome
+        self._optimizer, *self._later = optimizers
         self._clip, self._parameters = clip, parameters
         self._trained = [each for each in self._parameters if each in outcome.used]
         self._norm = torch.zeros((), device="cpu")
@@ -56,7 +58,7 @@ class Update:
         shared: set[Tensor] | None = None
         if _is_never_shared(parameters):
             self._sharing.stay_away()
-        elif can_share() and is_elementwise(optimizer) and not outcome.touched:
+        elif can_share() and is_elementwise(optimizer) and not outcome.touched and self._is_apart():
             shared = self._update_shared(step)
         else:
             with self._sharing.together(step, [], {}, None, {}):
@@ -73,7 +75,14 @@ class Update:
         # A scheduler warns unless `step` has been called once.
         if is_first or shared != outcome.used:
             optimizer.step()
+        for each in self._later:
+            each.step()
         return norm()
+
+    def _is_apart(self) -> bool:
+        """Whether no later optimizer needs the gradients that sharing would use up."""
+        later = held_by(self._later)
+        return not later or later.isdisjoint(held_by([self._optimizer]))
 
     @torch.no_grad()
     def _update_shared(self, step: int) -> set[Tensor]:
