@@ -22,7 +22,8 @@ one vector for each operation and dtype.
 
 ## The stop
 
-Every slot notes a digest of each buffer, outside the step's digest, and the maxima of that note tell which buffers another slot changed. Layers that are known
+Every slot notes a digest of each buffer, outside the step's digest, which tells every rank what the other slots changed. The first version took the maxima
+of those notes, to keep them small. But small maxima are packed with other keys, and so entered the digest: a run of 0.6.0 could not be resumed. They are now gathered. Layers that are known
 to estimate, such as BatchNorm, are left out, so most models send no note. The hard part is what it means that a pass *uses* such a buffer. These were weighed, and only the last was built.
 
 | Rule | Trouble |

@@ -1,6 +1,7 @@
 """A loss function reduces tensors over the slots, and no pass acts on one slot's tally."""
 
 import json
+import shutil
 import sys
 from pathlib import Path
 
@@ -177,3 +178,13 @@ def test_a_trainers_callback_gets_the_reduction_and_not_one_slots_tally(shell):
     shell.run("run", "--workers", 2, "--dir", "a", "train.py", "reduces")
     job = shell.run("run", "--workers", 2, "--dir", "b", "train.py", "reads", code=2)
     assert "uses the buffer 'load'" in " ".join(job.err.split())
+
+
+def test_watching_a_layers_buffers_changes_no_digest(shell):
+    """A stored run has the digests of a release that watched none."""
+    digests = set()
+    for before in "", "samestep.torch.in_vain._is_estimator = lambda _: True":
+        shutil.rmtree(shell.folder / "run", ignore_errors=True)
+        run(shell, 0, before=before)
+        digests.add(shell.run("status", "--dir", "run", "--json").json["digest"])
+    assert len(digests) == 1

@@ -118,7 +118,6 @@ class _Pass:
             for part in self._step.parts:
                 start = self._initialized if part.slot else None
                 tensors = self._tensors[part.slot] = reductions.SlotTensors()
-                self._buffer_changes.before_slot()
                 with self._buffers.restored_afterwards(start), reductions.taking(tensors):
                     self._run_slot(part, tensors)
                     self._buffer_changes.after_slot(part)

@@ -17,7 +17,6 @@ from typing import Any, ClassVar
 
 import numpy as np
 import torch
-from numpy.typing import NDArray
 from torch import Tensor, nn
 
 from samestep.core.errors import UsageError
@@ -30,7 +29,6 @@ from samestep.worker.step import Part, Step
 _ESTIMATORS = "torch.nn.modules.batchnorm", "torch.ao.", "torchao."
 # Under these functions, a layer's buffers are used by the layer itself, or treated all alike.
 _HARMLESS = {"forward", "_call_impl", "state_dict", "load_state_dict", "__repr__", "__deepcopy__"}
-_UNCHANGED = np.iinfo(np.int64).min
 
 
 class Lost(IntEnum):
@@ -47,30 +45,21 @@ class StepChanges:
         self._buffers, self._step, self._topic = buffers, step, topic
         places = buffers.places() if step.slots > 1 else []
         self._places = [each for each in places if not _is_estimator(each.module)]
-        self._before: NDArray[np.int64] | None = None
-
-    def before_slot(self) -> None:
-        if self._places and self._before is None:
-            self._before = self._buffers.digests(self._places)
 
     def after_slot(self, part: Part) -> None:
-        """The note's maxima are slot 0's digest, and the others' largest and negated least."""
-        if not self._places:
-            return
-        digests = self._buffers.digests(self._places)
-        rows = np.full((3, len(digests)), _UNCHANGED, np.int64)
-        if part.slot:
-            rows[1:] = np.where(digests == self._before, _UNCHANGED, [digests, -digests])
-        else:
-            rows[0] = digests
-        part.note_from_all(self._topic, rows, op="max")
+        if self._places:  # A small maximum would be packed with other keys, and enter the digest.
+            part.note_from_all(self._topic, self._buffers.digests(self._places))
 
     def lost(self) -> dict[Place, Lost]:
-        columns = self._step.noted(self._topic).T.tolist() if self._places else []
+        """Call when the slots have run, and the buffers are as before the step again."""
+        if not self._places:
+            return {}
+        by_slot = self._step.noted(self._topic)
+        changed = by_slot[1:] != self._buffers.digests(self._places)
+        differs = (changed & (by_slot[1:] != by_slot[0])).any(0)
         return {
-            place: Lost.ALIKE if first == most == -least else Lost.OTHER
-            for place, (first, most, least) in zip(self._places, columns, strict=True)
-            if most != _UNCHANGED
+            self._places[index]: Lost.OTHER if differs[index] else Lost.ALIKE
+            for index in np.flatnonzero(changed.any(0)).tolist()
         }
 
 

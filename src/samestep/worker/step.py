@@ -194,9 +194,9 @@ class Part:
         """Gives all ranks slot 0's array, outside the digest. This is for `samestep.torch`."""
         self._give((topic, ""), array, "broadcast", None, range(1))
 
-    def note_from_all(self, topic: str, array: NDArray[Any], op: Op = "gather") -> None:
-        """Like `note`, but every slot gives an array, and they are stacked or reduced."""
-        self._give((topic, ""), array, op, None)
+    def note_from_all(self, topic: str, array: NDArray[Any]) -> None:
+        """Like `note`, but every slot gives an array, and they are stacked."""
+        self._give((topic, ""), array, "gather", None)
 
     def gather(self, key: str, array: Any, *, group: Group | None = None) -> None:
         """The result stacks every slot's array, by rising slot."""
