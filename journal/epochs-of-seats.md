@@ -19,9 +19,8 @@ The simulator's `launches` mode was written after the fix. It runs the real choi
 `tests/simulation/epoch_model.py` searches whole terms, each cut short at any point, in any set that was ever in force or any new list. It loses a commit without epochs, without rule 9, or if a vote outlasts its set.
 Its terms do not overlap, so it says nothing of late messages. [The model of seats](replacing-coordinators.md#the-model) has those, but no epochs.
 
-Three terms on four hosts, from a first set and from a moved one, have 185,373 states, all sound. Before that, it showed four ways to lose a commit with one emptied disk. In each, a second ledger never had a leader in the later list, the third was left out, and the earlier list was launched again.
-In one, the two ledgers had different marks, and rule 9 now refuses. In two, the disks are those of a failed election in the earlier list, which must resume. In the last, one ledger had no mark, like those of 0.3.0.
-So a ledger counts as damaged until it has caught up in its new list.
+It searches three terms on four hosts, from a first set and from a moved one. It showed four ways to lose a commit with one emptied disk. In each, a second ledger never had a leader in the later list, the third was left out, and the earlier list was launched again.
+Three were put down to disks that equal those of a failed election. That was a wrong guess: they were equal only because [a promise did not store its list](bugs/earlier-list-drops-commits.md).
 
 ## What is left
 

@@ -1,8 +1,11 @@
 """A ledger that the job has left behind never passes for the job's, and none is left too soon."""
 
 import errno
+import os
 import shutil
 import signal
+import socket
+from contextlib import closing, suppress
 
 import pytest
 
@@ -11,7 +14,11 @@ from samestep.client import NoLeader
 from samestep.core.errors import UsageError
 from samestep.launcher import handover
 from samestep.launcher.run_folder import RunFolder
-from tests.launcher.hosts import Hosts, entries_in, steps_in
+from samestep.protocol.consensus import Write
+from samestep.protocol.consensus.messages import with_promise
+from samestep.storage.ledger import Ledger
+from samestep.transport.tcp import split_address
+from tests.launcher.hosts import Hosts, entries_in, kill_all, steps_in
 from tests.launcher.test_histories import SHARED, ledgers, run_without
 
 pytestmark = pytest.mark.slow
@@ -68,6 +75,60 @@ def test_a_ledger_of_earlier_coordinators_makes_no_majority(shell):
     confirmed = run_without(shell, "ABD", 2)
     options = "--until", confirmed + 5, *shell.endless
     assert is_refused(shell, Hosts(shell, "CDE", *options, moved=100))
+
+
+def go_on_without_a_launcher(shell, letters, lost, *, spares):
+    """Its coordinator takes part in the election, and is then lost. Returns the confirmed steps."""
+    options = "--spares", spares, "--machine-timeout", 2, *shell.endless
+    place = letters.index(lost)
+    first = Hosts(shell, letters, *options, without=letters.replace(lost, ""))
+
+    def is_listening():
+        with suppress(OSError), socket.create_connection(address):
+            return True
+
+    address = split_address(first.target.addresses[place])
+    shell.until(is_listening)
+    first.commands[0].signal(signal.SIGSTOP)
+    rest = Hosts(shell, letters, *options, without=lost)
+    status = shell.status_when(
+        lambda now: all(x.pid and not x.waiting_for for x in now.coordinators), rest.target
+    )
+    os.kill(status.coordinators[place].pid, signal.SIGSTOP)
+    confirmed = rest.reach(status.committed_steps + 40).committed_steps
+    kill_all(shell, *first.commands, *rest.commands)
+    return confirmed
+
+
+def test_an_earlier_list_is_refused_though_one_disk_is_empty_and_another_unmarked(shell):
+    Hosts(shell, "ABC", "--until", 3, *shell.endless).ends_with(75)
+    confirmed = go_on_without_a_launcher(shell, "ABD", "B", spares=1)
+    shutil.rmtree(shell.folder / "A")
+    options = "--until", confirmed + 5, *shell.endless
+    assert is_refused(shell, Hosts(shell, "ABC", *options))
+    newest = ledgers(shell, "D")[0][:-1]
+    Hosts(shell, "ABD", *options).ends_with(75)
+    assert entries_in(shell.folder / "A")[: len(newest)] == newest
+
+
+def test_a_host_that_had_all_ledgers_does_not_go_on_alone_from_an_unmarked_one(shell):
+    Hosts(shell, "B", "--until", 3, *shell.endless).ends_with(75)
+    options = "--until", go_on_without_a_launcher(shell, "ABC", "B", spares=2) + 5, *shell.endless
+    assert is_refused(shell, Hosts(shell, "B", *options))
+    assert "may lack commits" in shell.run("run", "--dir", "B", *options, code=2).err
+    Hosts(shell, "ABC", *options).ends_with(75)
+
+
+@pytest.mark.parametrize("first", ["A", "ABC"])
+def test_a_promise_in_another_list_is_remembered(shell, first):
+    Hosts(shell, first, "--until", 3, *shell.endless).ends_with(75)
+    later = ",".join(Hosts(shell, "ABD", without="ABD").target.addresses)
+    with closing(Ledger(shell.folder / "A/coordinator-0", coordinators=3)) as ledger:
+        lists = with_promise(ledger.lists, later, term := ledger.promised + 1)
+        ledger.write([Write(term, ledger.outline, False, lists=lists)])
+    shutil.rmtree(shell.folder / "B", ignore_errors=True)
+    options = "--until", 6, *shell.endless
+    assert is_refused(shell, Hosts(shell, first, *options), f"may have gone on among {later}")
 
 
 @pytest.mark.parametrize("marks", ["their own", "the same", "none, as under 0.3.0"])

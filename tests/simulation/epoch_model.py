@@ -7,8 +7,7 @@ that was ever in force, or in a new one on any three hosts, so no launcher's cho
 Terms do not overlap: the simulator has that. The sets, the guard's names for them, rule 9 and the
 choice of a log are the real ones.
 
-One disk may be emptied, while two others are voters that have had a leader in the last set. No
-launch has three empty disks, and no ledger is adopted.
+One disk may be emptied, at any time. No launch has three empty disks, and no ledger is adopted.
 """
 
 import sys
@@ -21,7 +20,14 @@ from samestep.core.seats import Holding, Seats
 from samestep.protocol.choice_of_seats import last_set
 from samestep.protocol.consensus.heritage import shortfall
 from samestep.protocol.consensus.lineage import most_advanced
-from samestep.protocol.consensus.messages import Ending, Heritage, Position
+from samestep.protocol.consensus.messages import (
+    NO_LISTS,
+    Ending,
+    Heritage,
+    Position,
+    Stay,
+    with_promise,
+)
 from samestep.storage.rollback_guard import company_of
 
 from .world import Violation
@@ -35,7 +41,7 @@ class Host(NamedTuple):
     seats: Seats | None = None
     mark: str = ""
     guard: int = 0  # The company in which it is a voter.
-    served: int = 0  # And that in which it last stored a leader's log.
+    lists: tuple = NO_LISTS
 
     @property
     def position(self):
@@ -46,7 +52,6 @@ class State(NamedTuple):
     hosts: tuple
     committed: tuple
     sets: frozenset  # All that have been in force.
-    last: Seats  # The one that came into force last.
 
 
 def subsets(items):
@@ -64,8 +69,8 @@ def present(seats):
 
 
 @cache
-def mark_of(seats):
-    return ",".join(seats.lists[0])
+def name_of(seats):
+    return seats.name
 
 
 class Rules:
@@ -78,9 +83,22 @@ class Rules:
     def votes(self, host, place, seats):
         return host.guard in companies(seats, place)
 
-    def have_heritage(self, hosts):
+    def first_lists(self, seats, term):
+        return (Stay(name_of(seats), term),)
+
+    def lists_after(self, host, seats, term, *, stores):
+        """What a ledger keeps once it has promised in this set, or has stored a log there."""
+        name = name_of(seats)
+        return (Stay(name, term),) if stores else with_promise(host.lists, name, term)
+
+    def mark_after(self, host, seats):
+        """What a launcher leaves, once its set has a leader."""
+        return name_of(seats)
+
+    def have_heritage(self, hosts, seats):
         def status(name, host):
             found = {"heritage": Heritage(host.mark, (), False), "promised": host.promised}
+            found |= {"lists": host.lists, "seats": seats}
             return SimpleNamespace(sender=name, position=host.position, **found)
 
         return not shortfall([status(str(at), each) for at, each in enumerate(hosts)])
@@ -102,10 +120,10 @@ class Rules:
             for heard in (hosts, own) if len(own) == 3 else ():
                 held = tuple(Holding(each.seats, len(each.log[:-1])) for each in heard)
                 sets.add(self.new_set(roster, held))
-            needs_votes = len(own) < 3 or not self.have_heritage(own)
             for seats in (x for x in sets if all(str(at) in x.addresses for at in roster)):
                 votes = sum(self.votes(hosts[at], at, seats) for at in roster)
-                if (votes >= 2 or not needs_votes) and all(self.may_start(x, seats) for x in own):
+                may_elect = votes >= 2 or (len(own) == 3 and self.have_heritage(own, seats))
+                if may_elect and all(self.may_start(each, seats) for each in own):
                     yield seats, roster
 
     def terms(self, state, seats, roster, entry):
@@ -115,25 +133,26 @@ class Rules:
         for at in roster:
             guard = company * self.votes(hosts[at], at, seats)
             stored = seats if seats.number else hosts[at].seats
-            hosts[at] = hosts[at]._replace(promised=term, guard=guard, seats=stored)
+            lists = self.lists_after(hosts[at], seats, term, stores=False)
+            hosts[at] = hosts[at]._replace(promised=term, guard=guard, seats=stored, lists=lists)
         for proposal in proposals(seats, best, len(hosts), entry):
             for opened in subsets(roster):
                 after, sets, log = list(hosts), state.sets | {seats}, state.committed
                 for at in opened:
                     among, mark = None if seats.is_plain else seats, hosts[at].mark
-                    after[at] = Host(best.log, term, term, proposal, among, mark, company, company)
-                last = seats if len(opened) >= 2 and proposal not in sets else state.last
+                    lists = self.lists_after(hosts[at], seats, term, stores=True)
+                    after[at] = Host(best.log, term, term, proposal, among, mark, company, lists)
                 if proposal and proposal not in sets and self.is_in_force(proposal, opened):
-                    sets, log, last = sets | {proposal}, best.log, proposal
-                yield State(tuple(after), log, sets, last)
+                    sets, log = sets | {proposal}, best.log
+                yield State(tuple(after), log, sets)
                 if proposal or len(opened) < 2:
                     continue
                 for at in roster:
-                    after[at] = after[at]._replace(mark=mark_of(seats))
+                    after[at] = after[at]._replace(mark=self.mark_after(after[at], seats))
                 for took in subsets(opened):
                     log = (*best.log, entry)
                     grown = (x._replace(log=log) if at in took else x for at, x in enumerate(after))
-                    yield State(tuple(grown), log if len(took) >= 2 else best.log, sets, last)
+                    yield State(tuple(grown), log if len(took) >= 2 else best.log, sets)
 
 
 @cache
@@ -155,31 +174,28 @@ def proposals(seats, best, size, line):
     return [None, *(seats.replacing(old, new, **origin) for old in seats.addresses for new in free)]
 
 
-def starts(size):
+def starts(rules, size):
     """A job on its first three hosts, and the same after one seat has moved."""
 
     def serving(seats, term):
         stored, company = None if seats.is_plain else seats, present(seats)
-        return Host((0, 0), term, term, None, stored, mark_of(seats), company, company)
+        lists = rules.first_lists(seats, term)
+        return Host((0, 0), term, term, None, stored, name_of(seats), company, lists)
 
     first = Seats.of("012")
     moved = first.replacing("2", "3", line=99, length=2)
     old, new, rest = serving(first, 1), serving(moved, 3), (Host(),) * (size - 4)
-    yield State((old, old, old, Host(), *rest), old.log, frozenset([first]), first)
-    yield State((new, new, old, new, *rest), old.log, frozenset([first, moved]), moved)
+    yield State((old, old, old, Host(), *rest), old.log, frozenset([first]))
+    yield State((new, new, old, new, *rest), old.log, frozenset([first, moved]))
 
 
-def search(rules, size, terms, *, needs_fellows=2):
+def search(rules, size, terms):
     """Returns how many states there are. No election from any may lack a commit, and one is won."""
     rosters = [each for count in (2, 3) for each in combinations(range(size), count)]
-    level, count = {(each, False): () for each in starts(size)}, 0
+    level, count = {(each, False): () for each in starts(rules, size)}, 0
     for entry in range(1, terms + 1):
         for (state, _), story in [each for each in level.items() if not each[0][1]]:
-            sound = mark_of(state.last), present(state.last), present(state.last)
-            voters = {
-                at for at, x in enumerate(state.hosts) if (x.mark, x.guard, x.served) == sound
-            }
-            for at in (each for each in range(size) if len(voters - {each}) >= needs_fellows):
+            for at in range(size):
                 hosts = *state.hosts[:at], Host(), *state.hosts[at + 1 :]
                 level[state._replace(hosts=hosts), True] = (*story, f"{at} is emptied")
         reached, count = {}, count + len(level)

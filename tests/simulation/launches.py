@@ -4,8 +4,9 @@ Hosts keep their disks, and one at a time may come back with an old or an empty 
 choose their seats as the real ones do. There is no shared folder.
 
 A launch may go on from an earlier history in just one case, which ends the seed: it lacks most of
-the last sound ledgers, and no disk or memory of any launched host has a sign of what it lacks.
-Those hosts are then as they were before the job went on, when they had to resume or begin it.
+the last sound ledgers, no disk or memory of any launched host has a sign of what it lacks, and its
+ledgers are all empty or one is a backup. Those hosts are then as they were before the job went on,
+when they had to resume or begin it. An emptied disk is no excuse.
 """
 
 from msgspec.structs import replace
@@ -38,6 +39,7 @@ class Machine(Host):
         self.note, self.mark = None, ""  # As in `run.json` and `samestep.coordinators`.
         self.once_settled = 0  # As in `samestep.once-had`.
         self.remembered = 0  # What its guard had shown at any launch since it last served.
+        self.is_backup = False  # Whether it has stored no leader's log since it was put back.
 
     def notice_rollback(self):
         database_id, _, position = self.rollback_guard or (None, 0, None)
@@ -68,6 +70,7 @@ class Machine(Host):
         *ledger, rows, self.note, self.mark = backup
         (self.database_id, self.head), self.rows = ledger, dict(rows)
         self.once_settled = self.remembered = 0
+        self.is_backup = bool(self.head.outline.term)
 
     def guard_vouches(self):
         companies = (company_of(self.among, each) for each in self.among.tenure(self.address))
@@ -91,7 +94,8 @@ class Launched(Coordinator):
     def found(self, voter):
         head, among = self.host.head, self.host.among
         stored = among if among.number else head.seats
-        return {"found": Write(head.promised, head.outline, voter, seats=stored), "seats": among}
+        found = Write(head.promised, head.outline, voter, None, stored, head.lists)
+        return {"found": found, "seats": among}
 
     def settled(self):
         return settled_digests(self.host.payloads())
@@ -133,6 +137,7 @@ class Launcher(Process):
         machine.once_settled = self.HEEDS_SIGNS * machine.notice_rollback()
         self.was_in_time = not any(each.has_met_leader for each in job.launchers.values())
         self.signs = max(machine.holding.settled, machine.remembered)  # For the referee.
+        self.was_empty, self.was_backup = not machine.head.outline.term, machine.is_backup
         self.seats = self.first_choice()
         self._review()
 
@@ -252,11 +257,14 @@ class Job(Ledger):
         if write.voter:
             seats = write.seats or Seats.of(coordinator.first_list())
             coordinator.host.noted_company = company_of(seats, seats.number)
+            coordinator.host.is_backup = False
 
     def check_report(self, coordinator, index, payload):
         if self.reported[index : index + 1] not in ([], [payload]):
             signs = (each.signs for each in self.launchers.values() if each.was_in_time)
-            if not self.is_promised and max(signs) <= index:
+            launched = self.launchers.values()
+            is_past = all(x.was_empty for x in launched) or any(x.was_backup for x in launched)
+            if not self.is_promised and max(signs) <= index and is_past:
                 raise NoSignIsLeft
         super().check_report(coordinator, index, payload)
 
@@ -308,3 +316,45 @@ def launch_again_and_again(world, job):
             world.note("disk rollback", damaged)
         size = random.randint(3, len(names))
         hosts = names[:size] if random.random() < 0.7 else random.sample(names, size)
+
+
+def simulate_lost_hosts(world):
+    """Each launch loses a host within its election. Disks are emptied, and none is put back."""
+    job, random = Job(world, "abcd"), world.random
+    job.launch("abc", "abc")
+    require(job.goes_on(), "no progress at the start")
+    for _ in range(8):
+        job.kill()
+        if random.random() < 0.4:
+            random.choice(list(job.machines.values())).damage(random)
+            world.note("disk emptied")
+        if random.random() < 0.3:
+            for machine in job.machines.values():
+                machine.rollback_guard = None
+        hosts = sorted(random.sample(list(job.machines), 3))
+        if not any(job.machines[name].head.outline.term for name in hosts):
+            return  # That would be a new job.
+        if not launch_and_lose_one(job, hosts):
+            world.note("refused", hosts)
+        elif random.random() < 0.3:
+            job.kill()
+            job.launch(hosts, hosts)
+            require(job.goes_on(), f"{hosts} have promised, and do not resume")
+
+
+def launch_and_lose_one(job, hosts):
+    """Kills a host once it has promised, any leads, or it has a log. False if that never comes."""
+    world, victim = job.world, job.machines[job.world.random.choice(hosts)]
+    before, goal = victim.head, len(job.reported) + 3
+    moments = (
+        lambda: victim.head.promised > before.promised,
+        job.leaders,
+        lambda: victim.head.outline.term > before.outline.term,
+    )
+    job.launch(hosts, hosts)
+    if not world.run(2, world.random.choice(moments)):
+        return False
+    job.kill(victim.name)
+    if world.run(2, lambda: len(job.reported) >= goal):
+        world.note("went on without a host", victim.name)
+    return True

@@ -90,7 +90,7 @@ class Coordinator(Process):
 
     def found(self, voter):
         head = self.host.head
-        return {"found": Write(head.promised, head.outline, voter, seats=head.seats)}
+        return {"found": Write(head.promised, head.outline, voter, None, head.seats, head.lists)}
 
     def first_list(self):
         return self.ledger.addresses

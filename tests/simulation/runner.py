@@ -29,6 +29,7 @@ SCENARIOS = {
     "moves": moves.simulate,
     "seats": seats.simulate,
     "launches": launches.simulate,
+    "elections": launches.simulate_lost_hosts,
     "job": job.simulate,
     "followers": partial(job.simulate, balance=True),
     "alone": partial(job.simulate, balance=True, alone=True),

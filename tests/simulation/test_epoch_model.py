@@ -6,7 +6,7 @@ import pytest
 
 from samestep.core.seats import Seats
 from samestep.protocol.consensus.heritage import shortfall
-from samestep.protocol.consensus.messages import Heritage, Position
+from samestep.protocol.consensus.messages import NO_LISTS, Heritage, Position, Stay
 
 from .epoch_model import Rules, search
 from .world import Violation
@@ -21,7 +21,7 @@ class NoEpochs(Rules):
 
 
 class NoHeritage(Rules):
-    def have_heritage(self, hosts):
+    def have_heritage(self, hosts, seats):
         return True
 
 
@@ -30,17 +30,44 @@ class VotesInAnySet(Rules):
         return bool(host.guard)
 
 
+class NoMarks(Rules):
+    """Every launcher dies before it has met the leader, and its coordinator does not."""
+
+    def mark_after(self, host, seats):
+        return host.mark
+
+
+class Upgraded(NoMarks):
+    """The job begins with ledgers of a release that stored no lists."""
+
+    def first_lists(self, seats, term):
+        return NO_LISTS
+
+
+class NoListWithAPromise(Rules):
+    def lists_after(self, host, seats, term, *, stores):
+        return (Stay(seats.name, term),) if stores else host.lists
+
+
+class NoLists(Upgraded):
+    def lists_after(self, host, seats, term, *, stores):
+        return NO_LISTS
+
+
 def test_two_terms_on_five_hosts_lose_no_commit():
     assert search(Rules(), 5, 2) > 100
 
 
 @pytest.mark.slow
-def test_three_terms_on_four_hosts_lose_no_commit():
-    assert search(Rules(), 4, 3) > 10_000
+@pytest.mark.parametrize("rules", [Rules, NoMarks, Upgraded])
+def test_three_terms_on_four_hosts_lose_no_commit(rules):
+    assert search(rules(), 4, 3) > 10_000
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("weakened", [NoEpochs, NoHeritage, VotesInAnySet])
+@pytest.mark.parametrize(
+    "weakened", [NoEpochs, NoHeritage, VotesInAnySet, NoListWithAPromise, NoLists]
+)
 def test_a_weakened_rule_loses_one(weakened):
     with pytest.raises(Violation, match="a commit is lost"):
         search(weakened(), 4, 3)
@@ -50,13 +77,8 @@ def test_a_weakened_rule_loses_one(weakened):
 def test_a_ledger_that_lagged_in_a_later_list_is_no_fellow_of_the_earlier(promised, is_refused):
     def status(name, position, promised, mark):
         found = Heritage(mark, (), False)
-        return SimpleNamespace(sender=name, position=position, promised=promised, heritage=found)
+        facts = {"promised": promised, "lists": NO_LISTS, "seats": Seats.of("abc")}
+        return SimpleNamespace(sender=name, position=position, heritage=found, **facts)
 
     old = status("b", Position(1, 9), 1, "a,b,c"), status("c", Position(1, 9), promised, "a,c,d")
     assert bool(shortfall([status("a", Position(0, 0), 0, ""), *old])) == is_refused
-
-
-@pytest.mark.slow
-@pytest.mark.xfail(raises=Violation, reason="earlier-list-drops-commits")
-def test_one_emptied_disk_loses_no_commit_while_another_ledger_lags():
-    search(Rules(), 4, 3, needs_fellows=1)

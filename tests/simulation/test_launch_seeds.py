@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from samestep.core.messages.status import CoordinatorStatus, Presence
 from samestep.core.seats import Holding, Seats
 from samestep.protocol.choice_of_seats import Outset
+from samestep.protocol.consensus.heritage import Service
 from samestep.protocol.consensus.lineage import Lineage
 from samestep.protocol.succession import host_in
 
@@ -21,6 +22,21 @@ def test_a_job_has_one_history_wherever_it_is_launched():
     events = sum((run_seed("launches", seed) for seed in range(20)), Counter())
     assert events.keys() >= {"seat moved", "resumed", "refused", "disk rollback"}
     assert "no sign is left" not in events
+
+
+@pytest.mark.slow
+def test_no_commit_is_lost_with_a_host_that_dies_in_an_election(monkeypatch):
+    events = sum((run_seed("elections", seed) for seed in range(20)), Counter())
+    assert events.keys() >= {"went on without a host", "refused", "disk emptied"}
+    monkeypatch.setattr(Service, "later_lists", lambda *_: set())
+    with pytest.raises(Violation, match="learned another entry"):
+        for seed in range(24, 400):
+            run_seed("elections", seed)
+
+
+@pytest.mark.parametrize("seed", [79, 110])
+def test_a_list_resumes_though_its_ledgers_once_promised_in_another(seed):
+    assert run_seed("elections", seed)["lead"]
 
 
 class Heedless(Launcher):

@@ -305,7 +305,8 @@ class _Disk:
             ledger.close()
             raise DataError(f"{address} needs a few KB in a writable /dev/shm: {error}") from error
         stored = seats if seats.number else ledger.seats
-        self.found = Write(ledger.promised, ledger.outline, self._guard.vouches, None, stored)
+        is_voter = self._guard.vouches
+        self.found = Write(ledger.promised, ledger.outline, is_voter, None, stored, ledger.lists)
         self._report, self._busy_poll = report, busy_poll
         self._queue: SimpleQueue[Write | int | None] = SimpleQueue()
         self._last_commit = LastCommit(folder)

@@ -11,6 +11,10 @@ from samestep.core.entries import Record
 _REMEMBERED = 32
 
 
+def name_of(addresses: Iterable[str]) -> str:
+    return ",".join(sorted(addresses))
+
+
 class Seats(Record, frozen=True, tag=True):
     """A set of coordinators. It is stored data, like an entry."""
 
@@ -32,6 +36,11 @@ class Seats(Record, frozen=True, tag=True):
     def number(self) -> int:
         """How many changes there have been."""
         return max(self.since, default=0)
+
+    @property
+    def name(self) -> str:
+        """By which a ledger remembers that it has promised in this list."""
+        return name_of(self.addresses)
 
     @property
     def order(self) -> tuple[int, int]:

@@ -7,14 +7,15 @@ A shared folder that holds the job's history stands in for the former coordinato
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 from samestep.core.errors import DataError, UsageError
 from samestep.core.messages.status import Status
 from samestep.core.os_text import storable
 from samestep.launcher.renumber import history_of, host_of
 from samestep.launcher.run_folder import RunFolder
-from samestep.protocol.consensus.heritage import LEFT_OUT
-from samestep.protocol.consensus.messages import Heritage
+from samestep.protocol.consensus.heritage import LEFT_OUT, Service, lacking_most
+from samestep.protocol.consensus.messages import Heritage, Position
 from samestep.storage import adoption
 from samestep.storage.archive import Archive
 from samestep.storage.company import mark_company, once_settled, read_company, remove_company
@@ -23,6 +24,12 @@ from samestep.storage.rollback_guard import remove_note
 from samestep.storage.run_files import RunFiles
 from samestep.system.paths import Location
 from samestep.transport.tcp import split_address
+
+
+class _Found(NamedTuple):
+    service: Service
+    position: Position
+    database_id: str
 
 
 def leave_former_coordinators(
@@ -49,37 +56,50 @@ def heritages(
 ) -> dict[int, Heritage]:
     """What the coordinators here are to tell the others. Call once the folders have their names.
 
-    A ledger stands for those beside it that have no more, as when their host has given them up.
+    A ledger stands for those beside it that have no more, as when their host has given them up. So
+    what it has promised on other hosts binds them too.
     """
-    logs = {}
-    for folder in home.folders_of("coordinator"):
-        with suppress(DataError, OSError):  # It counts as damaged.
-            if (log := read_log(folder)).position.term:
-                logs[folder] = read_company(folder), log.position, log.database_id.hex()
-    # Ledgers of 0.3.0 have no marks. One that its host gave up there is of an earlier term.
-    newest = max((at.term for company, at, _ in logs.values() if not company), default=0)
-    for folder, (company, position, name) in logs.items():
-        if not company and position.term < newest:
-            logs[folder] = LEFT_OUT, position, name
+    logs = _ledgers_in(home)
     is_exempt = bool(logs) and (home.is_adopted() or _is_shared(shared))
     remedy = storable(adoption.command(home.path))
     found = dict.fromkeys(places, Heritage("", (), is_exempt, remedy))
     for place in places:
-        if (folder := home.path / f"coordinator-{place}") in logs:
-            company, position, _ = logs[folder]
-            ids = tuple(x for its, at, x in logs.values() if its == company and at <= position)
-            is_most = 2 * len(ids) > len(now) and company != LEFT_OUT
+        if own := logs.get(folder := home.path / f"coordinator-{place}"):
+            kin = [each for each in logs.values() if each.service.was_with(own.service)]
+            behind = [each for each in kin if each.position <= own.position]
+            later = {x for each in kin for x in each.service.later_lists(own.service)}
+            absent = lacking_most(later, [each.service for each in behind], len(now))
+            elsewhere = tuple(sorted(filter(_spans_hosts, absent)))
+            ids, mark = tuple(each.database_id for each in behind), own.service.mark
+            is_most = 2 * len(ids) > len(now) and mark != LEFT_OUT and not elsewhere
             found[place] = Heritage(
-                company, ids, is_exempt or is_most, remedy, once_settled(folder)
+                mark, ids, is_exempt or is_most, remedy, once_settled(folder), elsewhere
             )
     return found
+
+
+def _ledgers_in(home: RunFolder) -> dict[Path, _Found]:
+    logs = {}
+    for folder in home.folders_of("coordinator"):
+        with suppress(DataError, OSError):  # It counts as damaged.
+            if (log := read_log(folder)).position.term:
+                service = Service(log.lists, read_company(folder))
+                logs[folder] = _Found(service, log.position, log.database_id.hex())
+    # Ledgers of 0.3.0 have no marks. One that its host gave up there is of an earlier term.
+    newest = max((x.position.term for x in logs.values() if not x.service.mark), default=0)
+    for folder, each in logs.items():
+        if each.service.is_by_mark and not each.service.mark and each.position.term < newest:
+            logs[folder] = each._replace(service=each.service._replace(mark=LEFT_OUT))
+    return logs
 
 
 def heritages_for_run(home: RunFolder, shared: Location | None) -> dict[int, Heritage]:
     """To `run` a launched host's folder drops all other hosts. It may raise `UsageError`."""
     note, marks = home.note(), set(map(read_company, home.folders_of("coordinator")))
     marked = min((each.split(",") for each in marks - {"", LEFT_OUT}), default=[])
-    former = note.elected or note.coordinators or marked
+    stored = (stay.name for each in _ledgers_in(home).values() for stay in each.service.lists)
+    spread = min((name.split(",") for name in filter(_spans_hosts, stored)), default=[])
+    former = spread or note.elected or note.coordinators or marked
     if len(set(_hosts(former))) <= 1:
         return {}
     found = heritages(home, range(len(former)), former[:1] * len(former), shared)
@@ -151,6 +171,10 @@ def _has_halted(ledger: Path) -> bool:
 
 def _hosts(addresses: Sequence[str]) -> list[str]:
     return [split_address(address)[0] for address in addresses]
+
+
+def _spans_hosts(name: str) -> bool:
+    return bool(name) and len(set(_hosts(name.split(",")))) > 1
 
 
 def _is_shared(shared: Location | None) -> bool:

@@ -25,7 +25,7 @@ from samestep.core.errors import DataError, UsageError, trying_to
 from samestep.core.seats import Holding, Seats
 from samestep.protocol.consensus import Block, Outline, Position, Write
 from samestep.protocol.consensus.lineage import digests_of, diverged, most_advanced
-from samestep.protocol.consensus.messages import Ending
+from samestep.protocol.consensus.messages import NO_LISTS, Ending, Lists
 from samestep.storage.last_commit import LastCommit
 from samestep.system.atomic import replacing, sync_name
 from samestep.system.disks import is_on_own_disk
@@ -69,6 +69,7 @@ class _Head(msgspec.Struct, array_like=True):
     length: int
     openings_checksum: int
     seats_checksum: int = 0  # The table `seats` is made when a change is first proposed.
+    lists: Lists = NO_LISTS
 
 
 _Found = tuple[_Head, Outline, Seats | None]
@@ -116,6 +117,10 @@ class Ledger:
         return self._head.promised
 
     @property
+    def lists(self) -> Lists:
+        return self._head.lists
+
+    @property
     def holding(self) -> Holding:
         return Holding(self.seats, max(self.outline.length - 1, 0))
 
@@ -137,6 +142,7 @@ class Ledger:
                 self._head,
                 seats_checksum=seats_checksum,
                 promised=writes[-1].promised,
+                lists=writes[-1].lists,
                 length=outline.length,
                 openings_checksum=checksum,
             )
@@ -290,6 +296,7 @@ class StoredLog:
     payloads: Iterator[bytes]
     database_id: bytes = b""
     seats: Seats | None = None
+    lists: Lists = NO_LISTS
 
     @property
     def holding(self) -> Holding:
@@ -314,7 +321,7 @@ def read_log(folder: Path) -> StoredLog:
         return StoredLog(folder, Position(0, 0), iter(()))
     head, outline, seats = cast(_Found, first)
     payloads = cast(Iterator[bytes], items)
-    return StoredLog(folder, outline.position, payloads, head.database_id, seats)
+    return StoredLog(folder, outline.position, payloads, head.database_id, seats, head.lists)
 
 
 def most_advanced_log(folders: Iterable[Path], *, spare: int = 0) -> StoredLog:

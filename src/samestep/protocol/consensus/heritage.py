@@ -3,13 +3,51 @@
 Rule 3 lets all coordinators elect though none can vote, on the assumption that at most a minority
 is damaged. A list of other hosts breaks that assumption, and their addresses need not show it. So
 the ledgers themselves are counted, before an election changes any.
+
+A list commits only after a majority of the last one's ledgers have promised in it, and each stores
+that with its promise. So every majority of the earlier list has one that knows of the later.
 """
 
 from collections.abc import Collection
+from typing import NamedTuple
 
-from samestep.protocol.consensus.messages import PeerStatus
+from samestep.core.seats import name_of
+from samestep.protocol.consensus.messages import Lists, PeerStatus
 
 LEFT_OUT = "none"  # The company of a ledger that its host has run coordinators without.
+
+
+class Service(NamedTuple):
+    """Among whom a ledger has served."""
+
+    lists: Lists
+    mark: str  # It is written late, so it stands in only for a list that the ledger has not stored.
+
+    @property
+    def is_by_mark(self) -> bool:
+        return not self.lists[0].name
+
+    @property
+    def names(self) -> list[str]:
+        """First that of the list in which its log was stored."""
+        return [each.name or name_of(self.mark.split(",")) for each in self.lists]
+
+    def was_with(self, best: "Service") -> bool:
+        if best.is_by_mark or self.mark == LEFT_OUT:
+            return self.mark == best.mark
+        return best.names[0] in self.names
+
+    def later_lists(self, best: "Service") -> set[str]:
+        """The others in which it has promised, since the stay in which the best log was stored."""
+        names, origin, term = self.names, best.names[0], best.lists[0].first_term
+        stays = [at for at, name in enumerate(names) if name == origin] or [0]
+        since = max((at for at in stays if self.lists[at].first_term <= term), default=stays[0])
+        return set(names[since + 1 :]) - {origin}
+
+
+def lacking_most(names: set[str], present: Collection[Service], seats: int) -> set[str]:
+    """Those of these lists that do not have a majority of their ledgers present."""
+    return {name for name in names if 2 * sum(name in x.names for x in present) <= seats}
 
 
 def is_minority(everyone: Collection[PeerStatus]) -> bool:
@@ -30,6 +68,9 @@ def shortfall(everyone: Collection[PeerStatus]) -> str | None:
     first = min(best, key=lambda each: each.sender)
     assert first.heritage
     old = "".join(f", and that of {each} is an older copy" for each in _put_back(everyone))
+    later = sorted({name for each in everyone for name in _absent_lists(first, each, everyone)})
+    if later:
+        old += f", and the job may have gone on among {' or '.join(later)}"
     return (
         f"the ledger of {first.sender} may lack commits, since the first hosts have only a "
         f"minority of the job's last {len(everyone)} ledgers{old}. Put the hosts with the others "
@@ -52,19 +93,35 @@ def _best(everyone: Collection[PeerStatus]) -> list[PeerStatus]:
 
 
 def _fellows(best: PeerStatus, everyone: Collection[PeerStatus]) -> set[str]:
-    """The ledgers that served together with this one, and whose entries are at hand."""
-    assert best.heritage
+    """The ledgers that served with this one, and know of no later list that is not at hand."""
     found: set[str] = set()
     for each in everyone:
         if not each.position.term:
             continue
         if not each.heritage:  # It has had a leader among the present coordinators.
             found.add(each.sender)
-        elif best.heritage.company != LEFT_OUT and (
-            each.heritage.company == best.heritage.company or _had_one_leader(best, each)
-        ):
+        elif _served_with(best, each) and not _absent_lists(best, each, everyone):
             found.update(each.heritage.ledgers or [each.sender])
     return found
+
+
+def _service(status: PeerStatus) -> Service:
+    return Service(status.lists, status.heritage.company if status.heritage else "")
+
+
+def _served_with(best: PeerStatus, one: PeerStatus) -> bool:
+    ours, its = _service(best), _service(one)
+    is_by_marks = ours.is_by_mark or its.mark == LEFT_OUT
+    is_fellow = its.was_with(ours) or (is_by_marks and _had_one_leader(best, one))
+    return is_fellow and ours.mark != LEFT_OUT
+
+
+def _absent_lists(best: PeerStatus, one: PeerStatus, everyone: Collection[PeerStatus]) -> set[str]:
+    """The lists that may have gone on from the best log, as far as this ledger can tell."""
+    later = _service(one).later_lists(_service(best))
+    later.update(one.heritage.elsewhere if one.heritage else ())
+    present = [_service(each) for each in everyone if each.position.term]
+    return lacking_most(later - {one.seats.name}, present, len(everyone))
 
 
 def _had_one_leader(*two: PeerStatus) -> bool:

@@ -11,7 +11,16 @@ from typing import Protocol
 from msgspec import Struct
 
 from samestep.core.seats import Seats
-from samestep.protocol.consensus.messages import Block, Fetch, Outline, Send
+from samestep.protocol.consensus.messages import (
+    NO_LISTS,
+    Block,
+    Fetch,
+    Lists,
+    Outline,
+    Send,
+    Stay,
+    with_promise,
+)
 
 # A block is read or written in under a millisecond, so commits and heartbeats pass between two.
 BLOCK_ENTRIES = 512
@@ -29,6 +38,7 @@ class Write(Struct, frozen=True):
     voter: bool  # If so, the rollback guard is updated after the sync (rule 7).
     block: Block | None = None
     seats: Seats | None = None  # The last set that was in force, unless it is plain.
+    lists: Lists = NO_LISTS
 
 
 class LogDisk(Protocol):
@@ -51,11 +61,12 @@ def fill_block(payloads: Iterable[bytes]) -> list[bytes]:
 
 
 class Log:
-    def __init__(self, disk: LogDisk, found: Write, among: Seats | None = None) -> None:
+    def __init__(self, disk: LogDisk, found: Write, among: Seats) -> None:
         self.promised = found.promised
         self.outline = found.outline
         self.voter = found.voter
-        self.seats, self._among = found.seats, among or found.seats
+        self.seats, self._among = found.seats, among
+        self.lists = found.lists
         self.durable = found
         self.unsynced: deque[Write] = deque()
         # How much of which other log is on hand. It lets a copy outlive a change of term.
@@ -64,7 +75,9 @@ class Log:
         self._recent: deque[Block] = deque()
 
     def promise(self, term: int) -> None:
+        """Rule 9: the disk says in which list, since that may then commit without this ledger."""
         self.promised = term
+        self.lists = with_promise(self.lists, self._among.name, term)
         self._write(None)
 
     def enter(self, seats: Seats, *, keeps_vote: bool) -> None:
@@ -84,8 +97,9 @@ class Log:
     def store(self, outline: Outline, block: Block | None = None) -> None:
         """Rule 5: raise the promise, become this log and become a voter, in one transaction."""
         self.promised = outline.term
+        self.lists = (Stay(self._among.name, outline.term),)
         self.outline = outline
-        self.voter, self.seats = True, self._among
+        self.voter, self.seats = True, None if self._among.is_plain else self._among
         self.staged = (outline, 0)
         self._write(block)
 
@@ -118,7 +132,7 @@ class Log:
     def _write(self, block: Block | None) -> None:
         if block is not None:
             self._recent.append(block)
-        write = Write(self.promised, self.outline, self.voter, block, self.seats)
+        write = Write(self.promised, self.outline, self.voter, block, self.seats, self.lists)
         self.unsynced.append(write)
         self._disk.write(write)
 

@@ -15,6 +15,22 @@ from msgspec import Struct
 from samestep.core.seats import Seats
 
 
+class Stay(NamedTuple):
+    """A ledger's time in one list of coordinators."""
+
+    name: str  # That list's `Seats.name`.
+    first_term: int
+
+
+# The list in which a log was stored, and each in which its ledger has promised since.
+Lists = tuple[Stay, ...]
+NO_LISTS: Lists = (Stay("", 0),)  # Of an empty ledger, or one that a release up to 0.6 wrote.
+
+
+def with_promise(lists: Lists, name: str, term: int) -> Lists:
+    return lists if lists[-1].name == name else (*lists, Stay(name, term))
+
+
 class Position(NamedTuple):
     """How advanced a log is. The term counts first: a long log may be a stale one."""
 
@@ -104,6 +120,7 @@ class Heritage(Struct, frozen=True, array_like=True):
     suffices: bool  # Whether the job may go on from its ledger without a majority.
     remedy: str = ""  # The command that would let it.
     once_settled: int = 0  # What its ledger had, if that is known to have been put back.
+    elsewhere: tuple[str, ...] = ()  # Later lists, on other hosts, in which one of those promised.
 
 
 class _Message(Struct, array_like=True, tag=lambda name: f"ledger.{name.lower()}"):
@@ -115,8 +132,8 @@ class PeerStatus(_Message):
 
     It never waits for the disk.
 
-    But for its seats, its claim and its heritage, it only decides who campaigns and when, so a
-    stale one costs only time.
+    But for its seats, its claim, its heritage and its lists, it only decides who campaigns and
+    when, so a stale one costs only time.
     """
 
     seats: Seats
@@ -131,6 +148,7 @@ class PeerStatus(_Message):
     slack: int = 0  # See `Peers.slack`.
     heritage: Heritage | None = None
     most_settled: int = 0  # The most entries that a seat's ledger has claimed to the sender.
+    lists: Lists = NO_LISTS
 
 
 class Prepare(_Message):

@@ -94,7 +94,7 @@ class Node:
         seats = seats or found.seats or Seats.of(coordinators)
         self._list = tuple(sorted(coordinators))
         self.lineage = Lineage(me, settled)
-        self.log = Log(disk, found, None if seats.is_plain else seats)
+        self.log = Log(disk, found, seats)
         self.peers = Peers(me, seats)
         self.boot = random.getrandbits(63)
         self.role: Candidate | LogLeader | LogFollower | None = None
@@ -514,7 +514,7 @@ class Node:
         news = (leader, peers.hears, self.lineage.claim)
         its = peers.reachable.get(leader or "")
         lacks = its.lacks_machines if its else self.leading and self.lacks_machines
-        ledgers = self.heritage, self.lineage.most_settled(peers.others)
+        ledgers = self.heritage, self.lineage.most_settled(peers.others), log.lists
         return PeerStatus(self._me, peers.seats, *state, *news, lacks, peers.slack, *ledgers)
 
     # Telling the listener.
