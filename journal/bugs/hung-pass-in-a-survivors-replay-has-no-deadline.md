@@ -1,11 +1,13 @@
-# A pass that hangs in a survivor's replay misses no deadline (open)
+# A pass that hung in a survivor's replay missed no deadline
 
 **Found by** an independent test of the leader. 0.5.0 has it too.
 
-**How it shows.** Three of four workers die, and the new rank 0 hangs in a replayed pass. It is replaced only by the rule for silence, after 30 deadlines.
+**How it showed.** Three of four workers died, and the new rank 0 hung in a replayed pass. It was replaced only by the rule for silence, after 30 deadlines.
 
-**Cause,** from reading. `_all_in_a_pass` compares two counts, where it means two sets. The survivor has a state, and another rank is in a pass.
+**A wrong guess.** `_all_in_a_pass` was blamed, for comparing counts and not sets. But a rank in a pass always has a state, so equal counts are equal sets.
 
-**Why it is open.** No fix was tried.
+**Cause.** `monitor._without_waits` excused every rank while any was in a pass, so that the survivor's wait would make none late.
 
-**Test.** An expected failure in `tests/open/test_hung_replays.py`. It is not strict, since a loaded machine may miss that short deadline for another reason.
+**The fix.** Nothing is excused once a rank that replays waits, and all that are busy are in a pass. Ranks that are busy in a step stay excused, since one of them also has the survivor's slots, and may rightly take twice as long.
+
+**Tests.** `test_a_pass_that_hangs_in_the_replay_for_a_survivor_misses_its_deadline` in `tests/simulation/test_survivor_stories.py`, and `tests/faults/test_hung_replays.py`.

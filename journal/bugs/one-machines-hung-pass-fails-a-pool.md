@@ -1,9 +1,14 @@
-# A pass that hangs on one machine fails a pool (open)
+# A pass that hung on one machine held a pool that had a spare
 
-**Found by** the last independent fault check. 0.5.0 has it too.
+**Found by** an independent fault check. 0.5.0 has it too.
 
-**How it shows.** The loop carries data, and rank 0's pass hangs on one machine, as on a stuck mount. After 63 deadlines all hosts exit 1, though there is a spare.
+**How it showed.** Rank 0's pass hung on one machine, as on a stuck mount. With carried data the pool made no step in 180 deadlines. Without, each step cost three deadlines and a lost pass.
 
-**Cause,** from reading. A pass never counts against a machine, and the replay for the carried data meets it on the same one.
+**Cause.** `Deadlines._note_replaced` never counted rank 0's pass against its machine, since that rank often has long work of its own. And `unstarted._free` kept any machine whose pass had to run again.
 
-**Why it is open.** No fix was tried, and it has no test.
+**Options.** A design review tried counting the first replacement. Then each long export of rank 0 would take a machine out of the pool. So it is the second that counts, if it comes before the pool has worked for as long as one hang costs.
+
+**The fix.** That machine is then left out until the next commit, and in a pool a pass that must run again may do so on another. It is never rested for this, or a rank 0 that is slow anywhere would rest one machine after another.
+A pass that spins gets its three tries, and then falls under [the rule for failures](failed-restart-fails-a-pool.md).
+
+**Tests.** `test_a_pool_moves_rank_0_from_a_machine_on_which_its_passes_hang` and `test_one_long_pass_of_rank_0_costs_a_pool_no_machine`, in `tests/simulation/test_hung_machine_stories.py`.

@@ -8,6 +8,7 @@ from samestep.core.entries import Policy
 from samestep.core.errors import TURNED_AWAY
 
 from .job import Job
+from .test_long_pass_stories import slow_passes
 from .test_notice_stories import add, comes_to
 from .test_wait_stories import drop_joins
 from .worker import Worker
@@ -169,3 +170,23 @@ def test_a_newcomer_still_gets_the_time_for_a_first_step_that_is_idle_for_long(m
     assert has_place(job, new)
     comes_to(job, job.referee.history.cursor + 20)
     assert not job.turned_away and new.machine in job.referee.history.view.machines
+
+
+def first_machine(job):
+    return next(each for each in job.agents() if each.member.context.place == 0)
+
+
+@pytest.mark.parametrize("workers", [1, 2])
+def test_a_pool_moves_rank_0_from_a_machine_on_which_its_passes_hang(monkeypatch, workers):
+    job = Unattended([workers] * 4, machines=3, min_machines=3, pool=True)
+    odd = first_machine(job)
+    slow_passes(monkeypatch, lambda x: 10**6 * (x.agent is odd and x._rank == 0))
+    assert job.world.run(40, lambda: job.referee.history.cursor > 100)
+
+
+def test_one_long_pass_of_rank_0_costs_a_pool_no_machine(monkeypatch):
+    job = Unattended([1] * 4, machines=3, min_machines=3, pool=True)
+    machines = job.referee.history.view.machines
+    slow_passes(monkeypatch, lambda x: 10 * (x.step % 100 == 9 and x._rank == 0))
+    comes_to(job, 350)
+    assert {each.machines for each in job.referee.history.recent_views} == {machines}

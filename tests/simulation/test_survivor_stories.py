@@ -10,6 +10,7 @@ from samestep.protocol.member.directives import Directives
 from samestep.protocol.member.heartbeats import Heartbeats
 
 from .test_checkpoint_stories import drifting, files, new_job
+from .test_long_pass_stories import slow_passes
 from .test_pass_stories import agent_at, finishes, leader_of
 from .worker import Worker
 
@@ -468,3 +469,18 @@ def test_the_successor_of_a_survivor_that_dies_in_the_roll_call_has_its_slots(mo
     monkeypatch.setattr(Worker, "_begin", lambda x, go: tasks.append(go.assignment) or begin(x, go))
     assert job.world.run(2000, job.ended) and job.referee.ending.code is Exit.FINISHED
     assert not survivor.alive and all(each.shared != () for each in tasks)
+
+
+@pytest.mark.parametrize("workers", [(1, 1, 1), (3,)], ids=str)
+def test_a_pass_that_hangs_in_the_replay_for_a_survivor_misses_its_deadline(monkeypatch, workers):
+    job, hung = small_state(workers, deadline_s=1), []
+
+    def hang_once(worker):
+        if is_struck := worker.step == 5 and not hung:
+            hung.append(worker)
+        return 10**6 * is_struck
+
+    kill_others(job, in_the_pass(job, 22))
+    slow_passes(monkeypatch, hang_once)
+    assert job.world.run(20, lambda: hung) and job.referee.history.view.ahead == 23
+    assert job.world.run(5, lambda: not hung[0].alive) and finishes(job)

@@ -30,8 +30,10 @@ def stuck(term: Term, answers: Sequence[Heartbeat], misses: int) -> list[Heartbe
     return _free(term, answers, {agent for agent in starting if missed[agent] >= misses})
 
 
-def _free(term: Term, answers: Sequence[Heartbeat], agents: Container[int]) -> list[Heartbeat]:
-    """Those of the agents whose workers have no pass left to run.
+def _free(
+    term: Term, answers: Sequence[Heartbeat], agents: Container[int], *, moves_pass: bool = False
+) -> list[Heartbeat]:
+    """Those of the agents whose workers have no pass left to run, unless another may run it again.
 
     If no worker has the latest state, a stop does not wait for the replay that would rebuild it.
     """
@@ -41,7 +43,7 @@ def _free(term: Term, answers: Sequence[Heartbeat], agents: Container[int]) -> l
         each
         for each in answers
         if each.machine.id in agents
-        if not (each.loop.passing or each.loop.owing or each.loop.rewind)
+        if not (each.loop.passing or each.loop.owing or (each.loop.rewind and not moves_pass))
         if each.holds in (None, cursor) or saves_nothing
     ]
 
@@ -61,7 +63,8 @@ def to_leave_out(term: Term, answers: Sequence[Heartbeat]) -> set[int]:
     history, is_origin = term.history, term.roster.policy.recover is Recover.ORIGIN
     if not history.cursor or history.trial or is_origin:
         return set()
-    leaving = stuck(term, answers, TO_LEAVE) + _free(term, answers, term.deadlines.hung)
+    hung = _free(term, answers, term.deadlines.hung, moves_pass=term.roster.policy.pool)
+    leaving = stuck(term, answers, TO_LEAVE) + hung
     agents = {each.machine.id for each in leaving}
     rest = [x for x in answers if x.machine.id not in agents and not x.activity.starting]
     is_held = any(x.holds == history.cursor for x in rest) or all(x.holds is None for x in leaving)

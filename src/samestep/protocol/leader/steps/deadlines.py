@@ -10,11 +10,12 @@ rank is late only once nothing has moved on its own machine for a deadline.
 If all ranks are at work, or some evaluate, there is no rank to compare with, and a hang looks just
 like slow work. Such ranks get far longer, and the work that their replacement ends is run again.
 One that computes, reads or writes is most likely not hung, but may spin, so it gets longer still.
+If they hang at one step after a third replacement too, the job halts.
 
 A machine counts as *hung* once a second worker there has been replaced at one step, or a fourth if
 it keeps at work. Its passes do not count, since their work may be its rank's alone. A pool's older
 machine is hung as soon as idle workers are replaced there alone. It has *relapsed* if that happens
-again after less work than such a hang costs.
+again after less work than such a hang costs. In rank 0's pass, only then is it hung.
 """
 
 from collections import Counter
@@ -22,13 +23,16 @@ from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 from samestep.core.entries import Policy
+from samestep.core.errors import Exit
 from samestep.core.messages.agents import Heartbeat, Trust
 from samestep.core.reduce.spec import spell
+from samestep.protocol.halt import MustHalt
 
 LATE_DEADLINES = 3  # A late rank gets one deadline, and then the doubled one.
 SILENT_DEADLINES = 30  # For ranks that lag no other.
 SILENT_MISSES = 5  # So many doubling deadlines are about as long.
 _HUNG_MISSES = 4
+_MOST_REPLACEMENTS = 3  # Of ranks that were silent at one step.
 _AT_WORK = 10  # A silent worker gets this many times as long if it keeps at work.
 _STARTING_GRACE_S = 10.0  # Extra time for a new worker to import its modules.
 # Before a run's first step, a rank may be downloading or converting data.
@@ -72,6 +76,7 @@ class Deadlines:
         self._since_replaced_s = 0.0
         self._misses = self._stalls = 0
         self._blamed: set[int] = set()
+        self._silent: list[set[int]] = []  # The agents of each silence that was ended at this step.
         self._missed_at = 0  # The latest step at which a deadline was missed.
         # The longest silence of all ranks that ended by itself, and the one that is going on.
         self._longest_silence_s = self._silence_s = 0.0
@@ -92,6 +97,8 @@ class Deadlines:
         slotless: Collection[int] = (),
     ) -> MissedDeadline | None:
         """Returns why the attempt should be given up, or None while it may go on.
+
+        Raises `MustHalt`.
 
         `heartbeats` are those that were sent during this attempt, and `everyone` says that each
         member has sent one. `cold` says that no live worker had the state that this view began
@@ -205,7 +212,22 @@ class Deadlines:
             )
         self._note_hangs(heartbeats, {*ranks}, policy, SILENT_MISSES, patience_s)
         reason = f"ranks {spell(ranks)} were silent for {patience_s:.0f} s"
+        self._count_silence(heartbeats, policy, reason)
         return MissedDeadline(reason, tuple(ranks), repeat=True)
+
+    def _count_silence(self, heard: Sequence[Heartbeat], policy: Policy, reason: str) -> None:
+        """Raises `MustHalt`. A pool blames the program only once a second machine has hung."""
+        silent = (x.machine.id for x in heard if x.activity.busy or x.activity.evaluating)
+        self._silent.append({*silent})
+        is_repeated = not policy.pool or len(set[int]().union(*self._silent)) > 1
+        if len(self._silent) > _MOST_REPLACEMENTS and is_repeated:
+            tries, self._silent = len(self._silent), []
+            raise MustHalt(
+                Exit.FAILED,
+                f"{reason}, in the last of {tries} tries at step {max(x.step for x in heard)}. "
+                "Their stacks are in the log. If that work is only long, put it in "
+                "`job.unhurried()`, or raise --deadline",
+            )
 
     def _note_hangs(
         self, heard: Sequence[Heartbeat], late: set[int], policy: Policy, misses: int, had_s: float
@@ -224,15 +246,16 @@ class Deadlines:
     ) -> None:
         first, *others = (each for each in heard if evict.intersection(each.activity.busy))
         is_new = first.is_newcomer or first.activity.starting
-        has_own_work = evict == {0} and 0 in first.loop.passing
         # If a second machine hangs in one step, the step may be long on any.
-        if others or self.hung or is_new or has_own_work or _is_at_work(first, policy):
+        if others or self.hung or is_new or _is_at_work(first, policy):
             self._replaced = None
             return
         agent, lost_s = first.machine.id, LATE_DEADLINES * policy.deadline_s
-        self.hung[agent] = had_s
-        is_again = agent == self._replaced and 0 < self._since_replaced_s < lost_s
-        self.relapsed = agent if is_again else None
+        is_again = agent == self._replaced and self._since_replaced_s < lost_s
+        has_own_work = evict == {0} and 0 in first.loop.passing
+        if is_again or not has_own_work:
+            self.hung[agent] = had_s
+        self.relapsed = agent if is_again and self._since_replaced_s and not has_own_work else None
         self._replaced, self._since_replaced_s = agent, 0.0
 
     def was_missed_at(self, step: int) -> bool:
@@ -256,6 +279,7 @@ class Deadlines:
             self.outdone |= {agent: had_s for agent, had_s in self.hung.items() if took_s < had_s}
             self.hung.clear()
             self._missed_steps.clear()
+            self._silent.clear()
             self._since_replaced_s += took_s
         while self._misses and step >= self._missed_at and took_s < self._deadline_s(policy) / 2:
             self._misses -= 1

@@ -6,7 +6,7 @@ from samestep.core.entries import Break, Checkpoint, StateSource, View
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Action, Evict, Heartbeat
 from samestep.protocol.halt import MustHalt
-from samestep.protocol.layout import contributors
+from samestep.protocol.layout import contributors, ranks_by_place
 from samestep.protocol.leader.integrity import proofs
 from samestep.protocol.leader.integrity.audits import extra_s
 from samestep.protocol.leader.notices import closing_halt
@@ -17,11 +17,18 @@ from samestep.protocol.leader.term import Term
 from samestep.protocol.tally import Tally
 
 
-def _without_waits(heartbeats: list[Heartbeat]) -> list[Heartbeat]:
-    """Ranks that are busy in a step or a pass lag no other, since none other runs it now."""
-    is_passing = any({*x.loop.passing} & {*x.activity.busy} for x in heartbeats)
+def _without_waits(heartbeats: list[Heartbeat], view: View) -> list[Heartbeat]:
+    """Ranks that replay do not lag the survivor, nor each other in a step, whose slots are uneven.
+
+    But one whose pass holds up the others is late, as in any replay.
+    """
+    ranks = dict(zip((x.id for x in view.machines), ranks_by_place(view), strict=True))
+    trusts = (pair for x in heartbeats for pair in zip(ranks[x.machine.id], x.trust, strict=False))
+    replaying = {rank for rank, trust in trusts if trust} - {view.survivor}
+    busy = {rank for x in heartbeats for rank in x.activity.busy}
+    passing = busy.intersection(rank for x in heartbeats for rank in x.loop.passing)
     all_admitted = all(all(x.trust) for x in heartbeats)
-    if not (is_passing or (all_admitted and any(x.activity.busy for x in heartbeats))):
+    if not (passing or (all_admitted and busy)) or passing == busy < replaying:
         return heartbeats
     return [replace(x, activity=replace(x.activity, unhurried=True)) for x in heartbeats]
 
@@ -187,7 +194,7 @@ class Monitor:
     ) -> None:
         term, cold = self._term, self._view.source is not StateSource.LIVE
         if term.directive.step < self._view.ahead:  # New workers run steps that have ended before.
-            heartbeats = _without_waits(heartbeats)
+            heartbeats = _without_waits(heartbeats, self._view)
         counts = term.directive.counts if term.directive.action is Action.RUN else None
         places = (at for at, count in enumerate(counts or ()) if self._view.shards and not count)
         policy = term.roster.policy

@@ -19,7 +19,6 @@ if n == 7 and job.rank != 1 and once(f"died{job.rank}"):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="hung-pass-in-a-survivors-replay-has-no-deadline", strict=False)
 def test_it_is_replaced_for_its_deadline_and_not_for_its_silence(shell):
     write(shell, loop=LOOP)
     job = run(shell, "--machines", 4, "--deadline", 1, workers=1)
