@@ -18,6 +18,7 @@ import time
 
 from samestep.storage import former_files, sources
 from samestep.system import given_key, opens
+from samestep.system.collector import lasting
 from samestep.system.linux import die_with
 from samestep.system.pools import overcommit
 from samestep.worker.leaving.signals import leave_sigterm_to_the_agent, listen
@@ -76,11 +77,10 @@ def _end(error: BaseException | None) -> None:
 def _run_template(program: Program, agent: int, log: int) -> None:
     """Loads the libraries and forks workers. It returns only in a fork, once that has its rank."""
     first_variables, at_start = dict(os.environ), _count_files_and_threads()
-    imports.load_shared(imports.opening_libraries(program.statements))
+    with lasting():
+        imports.load_shared(imports.opening_libraries(program.statements))
+        gc.collect()  # It stops tracking most tuples, which each worker's exit would walk.
     forkable = _count_files_and_threads() == at_start
-    # Otherwise each fork's first garbage collection would write to every object, and so copy its
-    # page.
-    gc.freeze()
     atexit.register(gc.unfreeze)  # Or what a frozen object holds, such as a file, is never closed.
     own_variables = {"SAMESTEP_AGENT_FD": str(_fork_on_request(agent))}
     own_variables |= json.loads(sys.stdin.read() or "{}")  # Empty if the agent has gone.
