@@ -8,7 +8,7 @@ from multiprocessing import Pool
 from queue import SimpleQueue
 
 from samestep.core.shards import mending
-from samestep.protocol.leader.integrity import suspects
+from samestep.protocol.leader.integrity import suspects, verdicts
 from samestep.protocol.leader.membership.newcomers import Newcomers
 from samestep.protocol.leader.recovery import shards
 from samestep.protocol.member.shards.pieces import Pieces
@@ -18,7 +18,7 @@ from samestep.protocol.suspect_record import SuspectRecord
 from samestep.storage import pool_sets
 from samestep.storage.archive import Archive
 
-from . import audits, keepers, planted, seats, stages
+from . import audits, keepers, planted, seats, stages, wrappers
 from .runner import run_seed
 from .world import Violation
 
@@ -31,10 +31,11 @@ _POOL_BUGS = {
     "spoilt results are kept": (Steps.void, "self._earlier = {}", "pass"),
 }
 _HARDWARE_BUGS = {
-    "no review": (SuspectRecord.predates_review, "view <= self._found_in", "False"),
+    "no review": (SuspectRecord.predates_review, wrappers.gives(False)),
     "the finding's step is named": (suspects.spoilt, "Step {step}", "Step {finding.step}"),
     "the first voter is blamed": (Poll.odd_ranks, "digest != commonest", "rank == min(digests)"),
 }
+_AUDIT_BUGS = {"no opinions differ": (verdicts.first_difference, wrappers.gives(None))}
 _SET_BUGS = {
     "no fence": (Archive.segments, "if own and (", "if False and ("),
     "only a formed set fences": (Archive.segments, "sets.claimed > own.claimed or", ""),
@@ -75,7 +76,7 @@ PLANTED = {
         ("churn", _CHURN_BUGS),
         ("seats", seats.SEAT_BUGS),
         ("stages", stages.BUGS),
-        ("audits", audits.BUGS),
+        ("audits", audits.BUGS | _AUDIT_BUGS),
     ]
     for name, bug in bugs.items()
     if name not in _CAUGHT_BY_STORIES

@@ -12,7 +12,7 @@ from samestep.core.keepers import FORESEEN, Keepers
 from samestep.core.messages.workers import Admit, Done
 from samestep.protocol.leader.recovery import carried
 
-from . import job
+from . import job, wrappers
 from .carried import Carried
 from .roles import Agent
 from .worker import Worker
@@ -20,6 +20,7 @@ from .world import require
 
 BUGS = {
     "a keeper begins afresh": (carried.keepers, "*found, ", ""),
+    "no rank is a keeper": (carried.keepers, wrappers.gives(frozenset())),
     "a first change is not foreseen": (carried.keepers, ", *history.checks.foreseen.values()", ""),
 }
 

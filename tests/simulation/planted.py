@@ -1,9 +1,10 @@
-"""Bugs for the simulator to find. Each is the production code with one phrase changed."""
+"""Bugs for the simulator to find. Each wraps a function, or changes a phrase of it."""
 
 import inspect
 import sys
 import textwrap
 from contextlib import ExitStack, contextmanager
+from functools import wraps
 from unittest.mock import patch
 
 from samestep.protocol.consensus import lineage
@@ -21,6 +22,7 @@ from samestep.protocol.leader.membership.cover_review import CoverReview
 from samestep.protocol.leader.membership.roster import Roster
 from samestep.protocol.leader.membership.takeover import Takeover
 from samestep.protocol.leader.recovery import plan
+from samestep.protocol.leader.recovery.roll_call import RollCall
 from samestep.protocol.leader.steps import closing
 from samestep.protocol.leader.steps.delivery import Delivery
 from samestep.protocol.leader.steps.pace import Pace
@@ -43,14 +45,17 @@ from samestep.protocol.member.shards.pieces import Pieces
 from samestep.protocol.member.shards.step import ShardedStep
 from samestep.protocol.member.steps import Steps
 from samestep.protocol.member.worker import Worker
+from samestep.protocol.retention import Retention
 from samestep.protocol.state_checks import StateChecks
 from samestep.protocol.tally import Tally
 from samestep.storage.checkpoints import Checkpoints
 
+from . import wrappers
+
 LEDGER_BUGS = {
-    "early rejoin": (Log.__init__, "= found.voter", "= True"),
-    "a promise makes a voter": (Log.promise, "= term", "= term; self.voter = True"),
-    "no roster": (Node._admit, "self.boot in ballot.roster and", ""),
+    "early rejoin": (Log.__init__, wrappers.starts_as_a_voter),
+    "a promise makes a voter": (Log.promise, wrappers.votes_after_a_promise),
+    "no roster": (Node._admit, wrappers.heeds_no_roster),
     "a term promised twice": (Node._on_prepare, "term > self", "term >= self"),
     "no confirm round": (Candidate._count, "self._promises.keys() - {self._peers.me}", "set()"),
     "the longest log wins": (
@@ -58,7 +63,7 @@ LEDGER_BUGS = {
         "p.outline.position,",
         "p.outline.position._replace(term=0),",
     ),
-    "no fence": (Node._admit, "and ballot.term >= self.log.promised", ""),
+    "no fence": (Node._admit, wrappers.heeds_no_promise),
     "a vote before the copy ends": (LogFollower.take, "copy.held < self._opening", "False"),
     "an adopted entry is reported": (LogLeader.__init__, "| None = None", "= adopted.length"),
     "an acknowledgement counted twice": (
@@ -66,17 +71,13 @@ LEDGER_BUGS = {
         "self._stored[address] =",
         "self._stored[address] = self._stored[address * 2] =",
     ),
-    "an old term's acknowledgement": (
-        LogLeader.acknowledge,
-        "stored.ballot == self.ballot",
-        "True",
-    ),
+    "an old term's acknowledgement": (LogLeader.acknowledge, wrappers.takes_any_ballot),
     "acknowledged before the sync": (LogFollower._acknowledge, ".durable.outline", ".outline"),
-    "a stale confirmation": (LogLeader.is_confirmed, "echoed >= probe", "True"),
+    "a stale confirmation": (LogLeader.is_confirmed, wrappers.takes_any_echo),
 }
 
 MOVE_BUGS = {
-    "logs are not compared": (lineage._agree, "ours == theirs", "True"),
+    "logs are not compared": (lineage._agree, wrappers.always_agrees),
     "a short log joins two others": (Lineage.hear, "> self._claimed", "< 0"),
     "the highest term wins": (Candidate._copy_if_confirmed, "p.ending", "Ending(0, 0, None)"),
     "a last entry is taken on trust": (LogCopy.__init__, "not log.voter and", "False and"),
@@ -88,7 +89,7 @@ JOB_BUGS = {
         "(message.view, message.step)",
         "(context.directive.view, context.step)",
     ),
-    "no fence on votes": (Tally.add, "(vote.view, vote.step) != (self.view, self.step)", "False"),
+    "no fence on votes": (Tally.add, wrappers.counts_any_vote),
     "no fence on the leader's word": (
         Directives._hear,
         "<= (old.term, old.serial)",
@@ -107,6 +108,9 @@ JOB_BUGS = {
     ),
     "an unchecked retry": (Attempt._completed, ".checksum != outcome.checksum", " is None"),
     "a worker of another step is kept": (LocalWorkers.arrange, "at == step", "at >= 0"),
+    "a worker that must go back is kept": (LocalWorkers.arrange, wrappers.keeps_who_must_go_back),
+    "no checkpoint is kept": (Retention.needs, wrappers.gives(False)),
+    "a lost pass is not told": (RollCall._never_run_again, wrappers.gives(())),
     "a pack's keys stay pending": (Attempt._completed, "difference_update(specs)", "discard(spec)"),
     "machines never compare their packs": (Packs.add, "ring.ahead[:1]", "()"),
     "an idle machine gets no listing": (Packs.add, "ring.idle", "()"),
@@ -115,11 +119,7 @@ JOB_BUGS = {
     "a torn update is kept": (LocalWorkers.replace, "if torn else", "if False else"),
     "an unchecked proof": (Tally._merge, "_differing(ours.work, theirs.work)", "None"),
     "a resume at the cursor": (StateChecks.note, "provable = last_run", "provable = step"),
-    "an unchecked update": (
-        Term.recorded_state,
-        "step: int) -> StateCheck | None:",
-        "step: int) -> None:\n    return None",
-    ),
+    "an unchecked update": (Term.recorded_state, wrappers.gives(None)),
     "the last pass counts as done": (Running._directive_for, "step < ended", "True"),
     "a named checkpoint is not awaited": (
         closing._must_save_first,
@@ -145,7 +145,7 @@ FOLLOWER_BUGS = {
     "a resize loses a slot": (Pace.fit_counts, "even_counts(slots,", "even_counts(slots - 1,"),
     "results are kept under another step": (Steps._move_on, "keep(step,", "keep(step - 1,"),
     "a state is taken for another step's": (Supplier.donated, "donation.step", "donation.step - 1"),
-    "a follower comes back unchecked": (Cover.must_check, "step <= self._check_until", "False"),
+    "a follower comes back unchecked": (Cover.must_check, wrappers.gives(False)),
     "a checkpoint passes a follower by": (
         CoverReview.follower_needed,
         "(self._saves and cover.owes_passes)",
@@ -156,7 +156,7 @@ FOLLOWER_BUGS = {
 }
 
 ALONE_BUGS = {
-    "a follower's proof is not compared": (Worker.weigh_proof, "committed):", "{}):"),
+    "a follower's proof is not compared": (Worker.weigh_proof, wrappers.compares_with_nothing),
     "a doubted worker's vote counts": (Attempt.try_vote, "is Trust.DOUBTED", "is None"),
     "a lone follower enters unchecked": (Assignments.assign, "or enters", ""),
     "a checkpoint passes a lone follower by": (alone._stays, "directive.save or", ""),
@@ -180,8 +180,8 @@ METRICS_BUGS = {
 }
 
 SURVIVOR_BUGS = {
-    "a copy vouches for its donor": (Matching.is_matched, "each <= self.upto for", "True for"),
-    "one worker is enough": (Matching.is_matched, "else 2", "else 1"),
+    "a copy vouches for its donor": (Matching.is_matched, wrappers.takes_copies_for_witnesses),
+    "one worker is enough": (Matching.is_matched, wrappers.counts_each_twice),
     "a survivor matches its own record": (
         Matching.is_matched,
         " and step <= self._recorded_before_restore",
@@ -240,18 +240,29 @@ LINK_BUGS = {
 
 
 @contextmanager
-def plant(method, phrase, replacement):
-    """A context in which the method's source reads differently, also where it is imported."""
-    method = method.fget if isinstance(method, property) else method
-    source = textwrap.dedent(inspect.getsource(method))
-    if source.count(phrase) != 1:
-        raise LookupError(f"{method.__qualname__} no longer says {phrase!r} once")
-    module, defined = sys.modules[method.__module__], {}
-    exec(source.replace(phrase, replacement), vars(module), defined)
-    owner = getattr(module, method.__qualname__.rpartition(".")[0], module)
-    name = method.__name__
+def plant(method, *change):
+    """A context in which the method has a wrapper, or reads differently, also where it is imported.
+
+    `change` is one of `wrappers`, or a phrase and its replacement.
+    """
+    function = method.fget if isinstance(method, property) else method
+    module, name = sys.modules[function.__module__], function.__name__
+    if callable(change[0]):
+        bug = wraps(function)(lambda *given, **named: change[0](function, *given, **named))
+        bug = property(bug) if isinstance(method, property) else bug
+    else:
+        bug = _rephrased(function, *change)
+    owner = getattr(module, function.__qualname__.rpartition(".")[0], module)
     modules = (each for path, each in sys.modules.items() if path.startswith("samestep."))
     with ExitStack() as stack:
-        for holder in {owner, *(each for each in modules if vars(each).get(name) is method)}:
-            stack.enter_context(patch.object(holder, name, defined[name]))
+        for holder in {owner, *(each for each in modules if vars(each).get(name) is function)}:
+            stack.enter_context(patch.object(holder, name, bug))
         yield
+
+
+def _rephrased(function, phrase, replacement):
+    source, defined = textwrap.dedent(inspect.getsource(function)), {}
+    if source.count(phrase) != 1:
+        raise LookupError(f"{function.__qualname__} no longer says {phrase!r} once")
+    exec(source.replace(phrase, replacement), vars(sys.modules[function.__module__]), defined)
+    return defined[function.__name__]

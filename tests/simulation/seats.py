@@ -11,14 +11,15 @@ from samestep.protocol.consensus.node import Node
 from samestep.protocol.consensus.peers import Peers
 from samestep.protocol.consensus.replication import LogFollower, LogLeader
 
+from . import wrappers
 from .consensus import Scribe, small_blocks
 from .faults import Faults
 from .ledger import Host, Ledger
 from .world import require
 
 SEAT_BUGS = {
-    "a newcomer votes at once": (Log.enter, "self.voter and keeps_vote", "True"),
-    "one that comes back keeps its vote": (Log.enter, " and keeps_vote", ""),
+    "a newcomer votes at once": (Log.enter, wrappers.enters_as_a_voter),
+    "one that comes back keeps its vote": (Log.enter, wrappers.keeps_its_vote),
     "the last set's rosters hold": (Node._enter, "self._random.getrandbits(63)", "self.boot"),
     "another set is heard": (Peers.hear, "status.seats != self.seats or ", ""),
     "a change is in force at once": (Node._deliver, "l and role.reported is not None", "l"),

@@ -4,6 +4,7 @@ import os
 import subprocess
 import sys
 from collections import Counter
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -15,6 +16,7 @@ from tests.scheduling import results
 from . import scale
 from .catching import PLANTED, first_to_catch, key_of, search
 from .job import Job
+from .planted import plant
 from .runner import run_seed
 from .world import World
 
@@ -163,6 +165,15 @@ def test_a_planted_bug_is_caught(name, record_property):
         ((_, seed),) = search([name], {}, len(os.sched_getaffinity(0)) // 4 + 1)
     assert seed is not None
     record_property("seed", seed)
+
+
+def test_every_bug_can_be_planted():
+    """So a change of a phrase shows among the quick tests."""
+    outdated = set(PLANTED)
+    for name, bug in PLANTED.items():
+        with suppress(LookupError), plant(*bug):
+            outdated.remove(name)
+    assert not outdated
 
 
 def test_an_unsettled_last_entry_does_not_replace_a_settled_one():
