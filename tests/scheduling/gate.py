@@ -29,6 +29,7 @@ class Gate:
     def __init__(self, path, cores):
         self._file, self._cores = os.open(path, os.O_CREAT | os.O_WRONLY, 0o600), cores
         self._open_until, self._has_place = 0.0, False
+        self._take_place()
 
     def wait(self, *, long):
         if self._has_place or (not long and time.monotonic() < self._open_until):

@@ -52,14 +52,12 @@ def pytest_collection_modifyitems(config, items):
 
 
 def pytest_sessionstart(session):
-    path = Path(tempfile.gettempdir(), f"pytest-gate-{os.getuid()}")
-    session.stash[_GATE] = Gate(path, os.sched_getaffinity(0))
-    if not hasattr(session.config, "workerinput"):
+    if hasattr(session.config, "workerinput"):
+        path = Path(tempfile.gettempdir(), f"pytest-gate-{os.getuid()}")
+        session.stash[_GATE] = gate = Gate(path, os.sched_getaffinity(0))
+        session.config.add_cleanup(gate.close)
+    else:
         shutil.rmtree(_failures(session.config), ignore_errors=True)
-
-
-def pytest_sessionfinish(session):
-    session.stash[_GATE].close()
 
 
 @pytest.hookimpl(tryfirst=True)
