@@ -79,7 +79,6 @@ def _run_template(program: Program, agent: int, log: int) -> None:
     first_variables, at_start = dict(os.environ), _count_files_and_threads()
     with lasting():
         imports.load_shared(imports.opening_libraries(program.statements))
-        gc.collect()  # It stops tracking most tuples, which each worker's exit would walk.
     forkable = _count_files_and_threads() == at_start
     atexit.register(gc.unfreeze)  # Or what a frozen object holds, such as a file, is never closed.
     own_variables = {"SAMESTEP_AGENT_FD": str(_fork_on_request(agent))}
