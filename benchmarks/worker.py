@@ -82,7 +82,7 @@ def main(options: Options) -> None:
         plain = options.interface == "arrays"
         steps = job.map_reduce(program.with_arrays) if plain else job.steps(program.with_buffers)
         for step, results in steps:
-            if step.rank == 0 and not step.replayed:
+            if step.rank == 0 and not step._run.assignment.pass_done:
                 recorder.tick(step.number)
             program.update(step, results)
     if job.rank == 0:

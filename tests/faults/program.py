@@ -107,12 +107,13 @@ def misbehave(step):
         np.empty(1 << 50, np.uint8)
 
 
-# By step, whether it was committed earlier. Only a body's `replayed` says exactly that.
-notes = SimpleNamespace(replayed={}, samestep_scratch=True)
+# By step, whether it was committed earlier. Only a body's flag says exactly that.
+# It only looks on, so it reads the private flag. The public one would make every rank a keeper.
+notes = SimpleNamespace(again={}, samestep_scratch=True)
 
 
 def body(step):
-    notes.replayed[step.number] = step.replayed
+    notes.again[step.number] = step._replayed
     own = step.rank == int(os.environ["RANK"])
 
     def reach(point):
@@ -161,7 +162,7 @@ with samestep.join(
     state=None if args.stateless else state,
 ) as job:
     for step, total in job.map_reduce(gradient) if args.map_reduce else job.steps(body):
-        replayed = notes.replayed.get(step.number, step.replayed)
+        replayed = notes.again.get(step.number, step._replayed)
         at("replayed" if replayed else "committed", step.number)
         if not args.stateless:
             optimizer.update(weights, total["grad"] / step.slots)

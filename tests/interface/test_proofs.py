@@ -323,7 +323,7 @@ def test_a_change_in_the_pass_in_which_the_other_rank_dies_is_not_copied(shell, 
 @slow
 def test_a_lone_survivor_is_kept_and_replays_nothing(shell):
     loop = """
-        open(f"passes-{job.rank}", "a").write(f"{n}{'r' * step.replayed} ")
+        open(f"passes-{job.rank}", "a").write(f"{n}{'r' * step._replayed} ")
         if (n, job.rank) == (8, 1): die_once()
     """
     write(shell, before=LARGE, loop=loop)

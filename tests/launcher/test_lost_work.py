@@ -52,14 +52,15 @@ def test_a_drain_fails_if_only_the_leaver_has_a_checkpoint(shell, way, within_s,
         (3, "kill", "os.environ['RANK']"),
         (2, "drain", "os.environ['RANK']"),
         (2, "drain", "ranks.rank()"),
-        (2, "drain", "ranks.copied()"),
+        (3, "drain", "ranks.native()"),
     ],
 )
 def test_a_rank_that_was_read_before_the_loop_follows_a_shrink(shell, machines, way, read):
     (folder := shell.folder / "site-packages").mkdir()
     (folder / "ranks.py").write_text(
-        "import os\ndef rank(): return os.getenv('RANK')\n"
-        "def copied(): return dict(os.environ)['RANK']"
+        "import ctypes, os\ndef rank(): return os.getenv('RANK')\n"
+        "(getenv := ctypes.CDLL('libc.so.6').getenv).restype = ctypes.c_char_p\n"
+        "def native(): return getenv(b'RANK').decode()"
     )
     before = f"""
     sys.path.append({str(folder)!r})
@@ -82,7 +83,7 @@ def test_a_rank_that_was_read_before_the_loop_follows_a_shrink(shell, machines, 
     job.ends_with(0)
     assert [each.name for each in shell.folder.glob("export-*")] == ["export-400.0"]
     views = Target.of_run(shell.folder / "run").folder.history().recent_views
-    if way == "drain":  # It has saved first.
+    if (machines, way) == (2, "drain"):  # It has saved first.
         assert all(each.start >= 4 for each in views if each.number > status.view)
 
 

@@ -44,9 +44,9 @@ def test_a_retry_that_mends_a_wrong_sum_goes_on(shell):
     expect(code == 0)
 
 
-HOLDS = """while (step.number == 20 or step.replayed) and not os.path.exists("go"):
+HOLDS = """while (step.number == 20 or step._replayed) and not os.path.exists("go"):
         time.sleep(0.01)
-    time.sleep(0.3 * step.replayed)"""
+    time.sleep(0.3 * step._replayed)"""
 
 
 @open_bug("unsharded-replay-takes-no-machine")

@@ -12,18 +12,6 @@ from tests.open.expected import expect, open_bug
 pytestmark = pytest.mark.slow
 
 
-@open_bug("lost-pass-counts-as-replayed-rest")
-def test_a_replay_makes_up_the_guarded_write_of_a_lost_pass(shell):
-    loop = """
-    if (job.rank, n) == (0, 3) and not step.replayed: die_once(); once("written")
-    assert not ((job.rank, n) == (0, 9) and once("raised"))
-    """
-    write(shell, loop=loop)
-    run(shell, workers=3)
-    assert (shell.folder / "died").exists() and (shell.folder / "raised").exists()
-    expect((shell.folder / "written").exists())
-
-
 @open_bug("skipped-loop-has-one-state")
 def test_an_export_above_the_skip_that_spares_an_existing_file_has_the_last_weights(shell):
     write(shell)

@@ -50,18 +50,6 @@ def test_a_long_job_with_unsaved_data_and_a_kept_rank_survives_a_drain(shell):
     expect(code == 0)
 
 
-@open_bug("rank-read-by-library-goes-stale-rest")
-def test_a_rank_that_native_code_has_read_follows_a_shrink(shell):
-    before = """
-        import ctypes
-        (getenv := ctypes.CDLL("libc.so.6").getenv).restype = ctypes.c_char_p
-        IS_MAIN = getenv(b"RANK") == b"0"
-    """
-    write(shell, before=before, loop=PASS, after="IS_MAIN and once('exported')", steps=400)
-    assert "RESULT 400" in without_its_first_machine(shell).ends_with(0).out
-    expect((shell.folder / "exported").exists())
-
-
 @open_bug("unwritten-array-blocks-a-shrink")
 def test_a_history_that_all_ranks_fill_alike_lets_a_job_shrink(shell):
     before = "np.full(99, float(os.getpid())); losses = np.empty(99)"  # NumPy reuses the memory.

@@ -32,7 +32,7 @@ data, state = samestep.Manifest.from_counts([503]), {"total": 0}
 with samestep.join(data, seed=1, global_batch=12, steps=10**6, state=state) as job:
     for step, sums in job.map_reduce(lambda part: {"square": int(part.ids.sum()) ** 2}):
         state["total"] += int(sums["square"])
-        time.sleep(0 if step.replayed else 0.05)
+        time.sleep(0 if step._replayed else 0.05)
 """
 HOSTS = 1, 2, 3, 4, 5
 

@@ -75,7 +75,7 @@ def as_computed_here(windows, step):
 
 
 def body(step):
-    record(records.Entered(step.number, step.replayed))
+    record(records.Entered(step.number, step._replayed))
     seen, slots = fingerprint(weights), []
     for part in step.parts:
         slots.append(part.slot)
@@ -96,7 +96,7 @@ def body(step):
                 part.contribute(name, values)
     place = step.slots, step.rank, step.world_size, slots
     is_audit = records.is_audit(step)
-    record(records.Began(step.number, step.epoch, *place, step.replayed, seen, is_audit))
+    record(records.Began(step.number, step.epoch, *place, step._replayed, seen, is_audit))
     total, sums = int(step.result("ids")), {}
     if spec.copies:
         if step.number % 3:
@@ -106,7 +106,7 @@ def body(step):
         sums = {name: step.result(name) for name in weights}
         for name, value in sums.items():
             record(records.Got(step.number, name, fingerprint(value)))
-    record(records.Returning(step.number, slots, step.replayed, step.rank))
+    record(records.Returning(step.number, slots, step._replayed, step.rank))
     return seen, total, sums
 
 
@@ -123,7 +123,7 @@ with samestep.join(
     record(records.Joined(built if args.plant == "own-first" else fingerprint(weights)))
     totals = []
     for step, (seen, total, sums) in job.steps(body):
-        facts = step.replayed, seen, str(total), [random.random()], step.rank
+        facts = step._replayed, seen, str(total), [random.random()], step.rank
         record(records.Yielded(step.number, step.slots, *facts))
         for name, value in sums.items():
             model.update(name, weights[name], value, held[name])

@@ -12,7 +12,7 @@ pytestmark = pytest.mark.slow
 
 JOB = """
 import os, pathlib, sys, time
-rank = os.environb[b"RANK"].decode() if os.path.exists("unwatched") else os.environ["RANK"]
+rank = os.environb[b"RANK"].decode()
 chosen = rank == sys.argv[1]
 if chosen:
     os.environ["SCALE"] = "3"
@@ -98,12 +98,8 @@ def test_machines_that_swap_ranks_by_way_of_a_spare(shell, chosen, workers):
 
 @pytest.mark.parametrize("workers", [1, 2])
 @pytest.mark.parametrize("chosen", [0, 1])
-@pytest.mark.parametrize("is_watched", [True, False])
-def test_a_worker_that_is_replaced_after_a_shrink(shell, chosen, workers, is_watched):
-    """One that is seen to read its rank also starts again as it becomes rank 0."""
-    starts = 2 + is_watched
-    if not is_watched:
-        (shell.folder / "unwatched").touch()
+def test_a_worker_that_is_replaced_after_a_shrink(shell, chosen, workers):
+    starts = 3  # It also starts again as it becomes rank 0.
     job = Job(shell, chosen * workers, "--workers", workers, "--min-machines", 1)
     lost = job.strike(0, machine=True)
     survivor = job.strike(0, machine=False)

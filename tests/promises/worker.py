@@ -58,7 +58,7 @@ class Program:
                 step.rank,
                 step.world_size,
                 held,
-                step.replayed,
+                step._replayed,
                 fingerprint(self.state),
                 records.is_audit(step),
             )
@@ -84,7 +84,7 @@ class Program:
             settled += [r.name for r in wave if r.name in mine]
         for name in self.whim.sample(list(mine), len(mine)):
             result(name)
-        self.record(records.Returning(step.number, held, step.replayed, step.rank))
+        self.record(records.Returning(step.number, held, step._replayed, step.rank))
         return {name: value for name, value in results.items() if not mine[name].group}
 
     def claim(self, step):
@@ -165,7 +165,9 @@ class Program:
         draws = [random.random(), np.random.random()]
         before = fingerprint(self.state)
         self.record(
-            records.Yielded(step.number, step.slots, step.replayed, before, value, draws, step.rank)
+            records.Yielded(
+                step.number, step.slots, step._replayed, before, value, draws, step.rank
+            )
         )
         workload.update(self.state, results, value)
         if self.spec.metrics:
@@ -194,7 +196,7 @@ class Program:
     def checkpoint(self, job, step):
         """Half of the calls are left out of a replay, as a careful program might leave them."""
         name = self.spec.name_after(step.number)
-        if name and not (step.replayed and step.number // self.spec.name_every // 2 % 2):
+        if name and not (step._replayed and step.number // self.spec.name_every // 2 % 2):
             job.checkpoint(name)
 
 
@@ -312,7 +314,7 @@ def main():
             program.evaluate(job, step)
             program.checkpoint(job, step)
             record(records.Passed(step.number))
-            breaks = args.end == "break" or (args.end == "guarded-break" and not step.replayed)
+            breaks = args.end == "break" or (args.end == "guarded-break" and not step._replayed)
             if breaks and step.number == args.steps - 1:
                 record(records.Breaking(step.number))
                 break

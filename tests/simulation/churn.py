@@ -85,6 +85,9 @@ class ChurnJob(ShardedJob):
         old = [
             x for each in members for x in each.local_workers.all if x.trusted and x.since <= upto
         ]
+        first = min(members, key=lambda each: each.place, default=None)
+        if first and first.place:  # Its first worker may become rank 0, and so be started again.
+            old = [x for x in old if x is not first.local_workers.all[0]]
         self.may_replay |= len(have) < len(LENGTHS) or len(old) < 2
 
 

@@ -97,7 +97,7 @@ def test_a_slow_move_after_a_break_is_not_taken_for_ranks_that_left_early():
     job = begin(7, 4, copies=2)
     job.habits.breaks_at = 4
     assert job.world.run(20, lambda: job.referee.history.broke_at)
-    job.agents()[0].die()
+    job.agents()[1].die()  # A new rank 0 would be started again, and have to come to the `break`.
     for agent in job.agents():
         agent.compute = lambda work, then, agent=agent: agent.after(1, lambda: then(work()))
     assert not replays(job)

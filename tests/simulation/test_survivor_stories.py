@@ -289,14 +289,32 @@ def test_a_stop_without_the_other_machine_leaves_the_replay_to_the_resume(machin
     assert stops_at(job, 23) if changes else finishes(job)
 
 
-def test_a_change_is_not_copied_to_a_spare_of_another_size():
+@pytest.mark.parametrize("place", [0, 1])
+def test_a_change_is_not_copied_to_a_spare_of_another_size(place):
     job = small_state((1, 1), slots=4)
     job.homes["spare"] = type(job.homes["a0"])("spare", 2)
-    survivor = in_the_pass(job, 20)
+    in_the_pass(job, 20)
+    survivor = agent_at(job, place).local_workers[0]
+    assert job.world.run(10, lambda: survivor.step == 21)
     change(job, survivor)
     lose_the_other_machine(job, survivor)
     job.start_agents("spare")
-    assert stops_at(job, 21)
+    if not place:  # The larger machine gets rank 0. So it starts again, and its change is gone.
+        assert job.world.run(2000, job.ended) and job.referee.ending.code is Exit.FINISHED
+        assert restores(job)
+    else:
+        assert stops_at(job, 21)
+
+
+def test_a_new_rank_0_that_was_named_as_the_witness_has_a_stand_in():
+    job = new_job(workers=(2, 2, 2), slots=12, steps=30)
+    job.homes["spare"] = type(job.homes["a0"])("spare", 1)
+    assert job.world.run(60, lambda: job.referee.history.cursor)
+    job.start_agents("spare")
+    assert job.world.run(60, lambda: job.referee.history.cursor == 20)
+    agent_at(job, 0).die()
+    assert job.world.run(200, job.ended) and job.referee.ending.code is Exit.FINISHED
+    assert job.referee.history.view.world_size == 5 and not restores(job)
 
 
 def test_a_change_in_a_pass_that_several_faults_end_just_after_a_restore_is_not_kept():

@@ -10,6 +10,7 @@ from samestep.core.entries import Record, StateCheck
 REST = "the rest of its data"
 FORESEEN = "(foreseen) "  # Before the name of data that a rank may come to change by itself.
 WITNESS = "(its own state)"  # It is foreseen on a rank that skips a change which others may make.
+PASSES = "(its passes)"  # It is foreseen on every rank of a program that uses `step.replayed`.
 _MOST_VALUES = 4
 
 

@@ -12,10 +12,9 @@ from types import SimpleNamespace
 from typing import Any
 
 from accelerate.data_loader import DataLoaderDispatcher
-from accelerate.state import AcceleratorState, PartialState
+from accelerate.state import PartialState
 from transformers import TrainingArguments
 
-from samestep.worker.start import first_rank
 from samestep.worker.start.program import Program
 
 # Accelerate takes any of these as a sign that it has peers.
@@ -42,22 +41,11 @@ def keep_accelerate_alone() -> None:
         self.local_process_index = int(hidden.get("LOCAL_RANK", 0))
 
     PartialState.__init__ = alone
-    PartialState.process_index = AcceleratorState.process_index = property(_rank_of, _set_rank)
     _read_streams_on_every_rank()
     TrainingArguments.main_process_first = _main_process_first
     if PartialState._shared_state:  # The program made its arguments first.
         PartialState().process_index = int(os.environ.get("RANK", 0))
         PartialState().local_process_index = int(os.environ.get("LOCAL_RANK", 0))
-
-
-def _rank_of(state: Any) -> int:
-    if "process_index" not in vars(state):
-        raise AttributeError("process_index")
-    return first_rank.note(vars(state)["process_index"], by_libraries=False)
-
-
-def _set_rank(state: Any, rank: int) -> None:
-    vars(state)["process_index"] = rank
 
 
 def _main_process_first(_: Any, local: bool = True, desc: str = "work") -> Any:

@@ -32,7 +32,6 @@ from samestep.worker.one_loop import one_loop
 from samestep.worker.prepare.preparers import PREPARERS, Prepare, Preparers
 from samestep.worker.session import Session, session
 from samestep.worker.sharded.sharded import Sharded
-from samestep.worker.start import first_rank
 from samestep.worker.start.environment import describe, own_files, started_as
 from samestep.worker.start.program import Program
 from samestep.worker.step import Part, Step
@@ -122,7 +121,7 @@ class Job:
         self._session, self._limit, self._forms = link, start.limit, state.forms
         link.state = state
         read = (*retry.loaded,), (*own_files().stamps.items(),)
-        link.queue(Joined(start, own_files().edition(), first_rank.as_read(), *read))
+        link.queue(Joined(start, own_files().edition(), *read))
         admit, snapshot = link.receive()
         assert isinstance(admit, Admit)
         for remark in overlaps(corpus) if admit.rank == 0 else ():
@@ -160,7 +159,7 @@ class Job:
     @property
     def rank(self) -> int:
         """This worker's rank. Like `world_size`, it can change when the job is resized."""
-        return first_rank.note(self._loop.rank)
+        return self._loop.rank
 
     @property
     def world_size(self) -> int:

@@ -21,7 +21,7 @@ from samestep.core.entries import Start
 from samestep.core.errors import JobFailed, UsageError
 from samestep.core.messages.agents import Action
 from samestep.core.messages.shards import Declared
-from samestep.core.messages.workers import Admit, Go, Left, PassFailed, ReadRank
+from samestep.core.messages.workers import Admit, Go, Left, PassFailed
 from samestep.core.order.order import Order
 from samestep.core.order.steps import slots_at
 from samestep.core.reduce.tree import cut
@@ -50,7 +50,6 @@ from samestep.worker.sharded.sharded import Link, Sharded
 from samestep.worker.skipping.again import SecondStart
 from samestep.worker.skipping.overwrites import Overwrites
 from samestep.worker.skipping.watch import Watch
-from samestep.worker.start import first_rank
 from samestep.worker.start.environment import own_files, started_as, with_files
 from samestep.worker.step import Step
 
@@ -211,9 +210,6 @@ class Loop:
             return
         self._watch.stop()
         self._has_arrived = True
-        first_rank.stop()
-        if (rank := first_rank.as_read()) is not None:
-            self._session.queue(ReadRank(rank))
         try:
             if self._again.skips:
                 self._again.begin(self._end_without_loop, {})
@@ -347,7 +343,7 @@ class Loop:
                 value = self._attempt(body, step, run, go)
                 if action is Action.RUN:
                     committed.append((step, collect(value, run)))
-                    step.replayed = go.assignment.pass_done
+                    step._replayed = go.assignment.pass_done
                     self.self_check.begin_pass(step)
                 else:
                     self.self_check.skip_pass()

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from samestep.core.carried import ALL_STEPS, OLDER, READ, listed
 from samestep.core.entries import digest_of
 from samestep.core.errors import UsageError
-from samestep.core.keepers import FORESEEN, Keepers
+from samestep.core.keepers import FORESEEN, PASSES, Keepers
 from samestep.core.messages.agents import Findings
 from samestep.state.digest import StateDigests, changed_names, period, survey
 from samestep.state.flips import is_one_flip_away
@@ -17,6 +17,7 @@ from samestep.state.outside.carried import Carried
 from samestep.state.outside.preamble import Preamble
 from samestep.state.outside.restoring import VERSION, share_of
 from samestep.state.state import State
+from samestep.worker import replay_flag
 from samestep.worker.function_digests import reached_by
 from samestep.worker.glance import Glance
 from samestep.worker.leaving.signals import handlers_that_ran
@@ -312,7 +313,8 @@ class SelfCheck:
             return []
         names, judged = self._foreseen(self._rank, self._size), self._carried.judged
         names = [*names, *sorted(self._carried.results)] if self._rank == 0 else names
-        return [FORESEEN + name for name in names if name.rpartition(".")[2] not in judged]
+        names = [name for name in names if name.rpartition(".")[2] not in judged]
+        return [FORESEEN + name for name in names + [PASSES] * replay_flag.is_used()]
 
     def _foresee(self, rank: int, size: int) -> list[str]:
         assert self._carried is not None

@@ -16,6 +16,7 @@ from samestep.core.reduce.arithmetic import OPS
 from samestep.core.reduce.spec import Name, Op
 from samestep.data.feed import Feed
 from samestep.state.tensors import as_dtype, empty_like, is_torch_dtype
+from samestep.worker import replay_flag
 from samestep.worker.body.run import MAX_KEY_LENGTH, BodyRun
 from samestep.worker.body.subtrees import PartialSum
 from samestep.worker.compilers import forget_history
@@ -34,12 +35,7 @@ class Step:
         self.rank = run.assignment.rank
         self.world_size = run.assignment.world_size
         self.slots = run.assignment.slots
-        self.replayed = run.assignment.replayed
-        """True when this has been done before, and is done again to rebuild the state.
-
-        In the step function, that means that the step is committed. In a pass, it means that the
-        pass is known to have run to its end, and that it made no evaluation.
-        """
+        self._replayed = run.assignment.replayed
         self.metrics: dict[str, Any] = {}
         """Numbers by name. The ledger records those that are here when the loop's pass ends."""
         self.parts = Parts(run, order.seed, feed, preparers)
@@ -49,6 +45,17 @@ class Step:
     @property
     def epoch(self) -> int:
         return self._order.epoch(self.number)
+
+    @property
+    def replayed(self) -> bool:
+        """True when this has been done before, and is done again to rebuild the state.
+
+        In the step function, that means that the step is committed. In a pass, it means that every
+        rank has ended that pass, and that it made no evaluation. So a program that uses this goes
+        back to a checkpoint at each lost worker.
+        """
+        replay_flag.note_read()
+        return self._replayed
 
     def result(self, key: str, *, group: Group | None = None) -> Any:
         """Waits for a reduction, and returns this rank's own copy. An array is read-only."""

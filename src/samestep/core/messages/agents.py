@@ -347,7 +347,6 @@ class LoopProgress(Record, frozen=True):
     # As in `Vote`, but by local rank, and of the workers that have the state that it `holds`.
     admitted_at: dict[int, int] = field(default_factory=dict)
     needs_own_slots: bool = False  # The step function has failed when it had a survivor's too.
-    has_read_rank: bool = False  # Its first worker is started again if it becomes rank 0.
 
 
 class Following(Record, frozen=True):

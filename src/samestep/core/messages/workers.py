@@ -132,17 +132,10 @@ class FirstState(Record, frozen=True, tag=True):
 class Joined(Record, frozen=True, tag=True):
     start: Start
     edition: tuple[SourceFile, ...] = ()  # The files of `start.code`, for its agent to keep.
-    read_rank: int | None = None  # RANK, if the program has read it.
     manifests: tuple[str, ...] = ()  # See `retry.loaded`.
     # The other files that it has read, each with a digest of its size and time, never its content.
     # That is zero if the file is as it was at the launch.
     stamps: tuple[tuple[str, int], ...] = ()
-
-
-class ReadRank(Record, frozen=True, tag=True):
-    """The program has read this rank before its loop, and may have kept it."""
-
-    rank: int
 
 
 class Began(Record, frozen=True, tag=True):
@@ -239,5 +232,5 @@ ToJoining = Admit | FirstState
 ToWorker = Go | ToRun | Give | ToJoining | ExitOrder | Grant | Answer | Met | MetricRows | Reached
 OfRun = Contribution | SlotClaim | Waiting | Done | FromHolder
 OfLoop = Began | Meet | Left | PassFailed | RowsTaken
-OfJoin = Reached | Joined | ReadRank | FirstWanted
+OfJoin = Reached | Joined | FirstWanted
 FromWorker = OfJoin | OfRun | OfLoop | Given | Unhurried | Ending | Crashing | Wanted | Evaluated

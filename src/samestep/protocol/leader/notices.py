@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from samestep.core.carried import EFFECT, PLACE_IN, READ, listed, remedy_for_effects
 from samestep.core.entries import Entry, Policy, Recover, Start, StateSource, Trial, View
 from samestep.core.errors import Cause, Exit
-from samestep.core.keepers import WITNESS, Keepers
+from samestep.core.keepers import PASSES, WITNESS, Keepers
 from samestep.core.reduce.spec import spell
 from samestep.protocol.agreement import READ_ALIKE, changes
 from samestep.protocol.halt import MustHalt
@@ -38,7 +38,7 @@ class Notices:
             yield from _about_keepers(history, kept)
         self._kept.update(kept)
         if foreseen := sorted(history.checks.foreseen.keys() - self._foreseen - self._kept):
-            yield from _about_foreseen(history, [x for x in foreseen if x != WITNESS])
+            yield from _about_foreseen(history, foreseen)
         self._foreseen.update(foreseen)
         if fresh := [name for name in history.checks.unsaved if name not in self._unsaved]:
             yield _about_unsaved(history, fresh)
@@ -74,7 +74,14 @@ def _about_keepers(history: History, kept: dict[str, Keepers]) -> Iterator[str]:
 
 def _about_foreseen(history: History, names: list[str]) -> Iterator[str]:
     policy = history.view and history.view.policy
-    if names and (not policy or policy.recover is Recover.LATEST):
+    if policy and policy.recover is not Recover.LATEST:
+        return
+    if PASSES in names:
+        yield (
+            "the program uses `step.replayed`, so no pass may be lost, and each lost worker costs "
+            "a replay from a checkpoint. To avoid that, log from `job.on_metrics`"
+        )
+    if names := [name for name in names if name not in (PASSES, WITNESS)]:
         ranks = sorted({rank for name in names for rank in history.checks.foreseen[name]})
         yield (
             f"rank {spell(ranks)} may change {listed(names)} outside `state`, unseen by the "

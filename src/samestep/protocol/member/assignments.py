@@ -75,11 +75,14 @@ class Assignments:
         donors = trusted[-1:] if saves_soon else []
         claims = layout.counts is not None and directive.action is Action.RUN
         chosen = trusted[0] if witness and trusted else None
+        # The worker that the leader named may have been started again since, as a new rank 0 is.
+        is_named = chosen is not None and chosen.rank == directive.witness
         hashes = directive.hashes or (claims and any(x.absent and x.owes_proof for x in workers))
         # A witness whose own slots are sure to have records need compute nothing for the proof.
         start = self._local_workers.start
         own_slots = not (claims or hashes) and _has_records(directive, layout, start)
         proof = directive.witness if own_slots or directive.witness is None else 0
+        own_slots &= is_named  # Another worker repeats those slots in its place.
         world_size = layout.world_size
         # The leader cannot know at which step a worker that has followed alone will enter.
         enters = any(x.trust is Trust.UPDATE_UNTESTED and not x.absent for x in workers)

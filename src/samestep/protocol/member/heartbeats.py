@@ -243,7 +243,6 @@ class Heartbeats:
             since=min((x.since for x in workers if x.trust and x.since is not None), default=None),
             admitted_at=local_workers.admitted_at,
             needs_own_slots=local_workers.needs_own_slots,
-            has_read_rank=any(each.read_rank for each in local_workers.all[:1]),
         )
 
     def _catching_up(self) -> bool:

@@ -114,9 +114,8 @@ class LocalWorkers:
             if worker.step is None:
                 fits = keeps_start(view.policy, worker.rank, rank) and not worker.exited
             else:
-                usable = not worker.exited
-                if worker.read_rank is not None:
-                    usable &= keeps_role(worker.read_rank, rank)
+                only_saves = bool(view.stands_for)  # Such a view runs none of the program's code.
+                usable = not worker.exited and (only_saves or keeps_role(worker.started_as, rank))
                 if worker.run and worker.finished:  # It runs the program's end as it was told.
                     told = worker.run.assignment
                     usable = (told.rank, told.world_size) == (rank, view.world_size)

@@ -90,12 +90,12 @@ class Worker:
 
     def __init__(self, local_rank: int, rank: int, *, first: bool = False) -> None:
         self.local_rank, self.rank = local_rank, rank
+        self.started_as = rank  # Its program may have kept this, by any means.
         self.first = first  # Whether it is among the first workers that this agent started.
         self.phase = Phase.STARTING
         self.exited = False
         self.start: Start | None = None  # What it passed to `join`.
         self.edition: tuple[SourceFile, ...] = ()  # Its files, until the job has accepted them.
-        self.read_rank: int | None = None  # See `Joined`.
         self.stamps: dict[str, int] = {}  # See `Joined`.
         self.step: int | None = None  # The step whose state it has, once it is admitted.
         self.since: int | None = None  # The step at which it was admitted.

@@ -22,7 +22,6 @@ from samestep.core.messages.workers import (
     Joined,
     Left,
     PassFailed,
-    ReadRank,
     ShareGiven,
     SlotClaim,
     Unhurried,
@@ -129,8 +128,6 @@ class WorkerRouter:
                 self._steps.advance()
                 if not any(each.looping for each in self._local_workers.all):
                     self._heartbeats.send()
-            case ReadRank():
-                worker.read_rank = message.rank
             case Joined():
                 self._joined(worker, message)
             case FirstWanted():
@@ -233,7 +230,7 @@ class WorkerRouter:
 
     def _joined(self, worker: Worker, message: Joined) -> None:
         first, start, context = self._local_workers.start is None, message.start, self._context
-        worker.edition, worker.read_rank = message.edition, message.read_rank
+        worker.edition = message.edition
         worker.stamps.update(message.stamps)
         try:
             self._local_workers.joined(worker, start)

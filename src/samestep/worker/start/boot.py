@@ -22,7 +22,7 @@ from samestep.system.collector import lasting
 from samestep.system.linux import die_with
 from samestep.system.pools import overcommit
 from samestep.worker.leaving.signals import leave_sigterm_to_the_agent, listen
-from samestep.worker.start import barriers, first_rank, imports
+from samestep.worker.start import barriers, imports
 from samestep.worker.start.program import Program
 
 # A process sets this when it replaces itself with a new interpreter, to run the program at once.
@@ -50,7 +50,6 @@ def main() -> None:
     os.set_inheritable(log, False)
     os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
     listen()
-    first_rank.watch()
     barriers.install(program._calls)
     worker.append(os.getpid())
     try:

@@ -177,12 +177,12 @@ def _keeps_state(term: Term, leaving: set[int]) -> bool:
 
 
 def _restarted_as_first(term: Term, leaving: set[int]) -> set[int]:
-    """The machine whose only worker would become rank 0, and has read another rank."""
-    heard, members = term.roster.heartbeats, tuple(term.members.values())
-    first = next((heard.get(each.id) for each in members if each.id not in leaving), None)
-    if first is None or first.machine.workers > 1 or not first.loop.has_read_rank:
+    """The machine whose only worker would become rank 0, and so be started again."""
+    members = tuple(term.members.values())
+    first = next((each for each in members if each.id not in leaving), None)
+    if first is None or first.workers > 1 or first == members[0]:
         return set()
-    return set() if term.roster.spares(members) else {first.machine.id}
+    return set() if term.roster.spares(members) else {first.id}
 
 
 def _goes_back_for_heirs(term: Term) -> bool:
