@@ -6,12 +6,10 @@
 
 **Cause.** The new rank 0 was started again. That left one worker with the state, and the replay that must match it lacked the data.
 
-**Fix.** A read does not count if it only enters a `print`, or decides whether one is made.
+**A fix that is gone.** A read did not count if it only entered a `print`. Now [every program counts as having read its rank](../assuming-a-read.md).
 
-**Test.** `tests/worker/test_first_rank.py`, and the reproduction.
-
-**What is left.** Such a job still exits 2 if it may have kept its rank, and names `--recover origin`. Without the new start it could finish with no export, so that stays.
-`tests/open/test_shrinks.py` has an expected failure for it, which passes if the rank is not read.
+**What is left.** Such a job exits 2, and names `--recover origin`. Without the new start it could finish with no export, so that stays.
+`tests/open/test_shrinks.py` has an expected failure for it.
 
 One kill does the same to any long job of two workers that has such data, whether or not it read its rank.
 

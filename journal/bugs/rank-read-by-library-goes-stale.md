@@ -11,4 +11,4 @@ The Trainer's own reads do not, since it is told of each new rank.
 
 **Tests.** `test_a_rank_that_was_read_before_the_loop_follows_a_shrink`, `tests/worker/test_first_rank.py` and `tests/trainer/test_trainer_ranks.py`. The last shows only that the read is noted.
 
-**Cost.** More programs pay one start of a worker when rank 0 changes, and so can meet [the refusal that this can bring](drain-of-rank-0-restarts-a-keeper.md). [One way to read it](rank-read-by-library-goes-stale-rest.md) is left.
+**Cost.** More programs pay one start of a worker when rank 0 changes, and so can meet [the refusal that this can bring](drain-of-rank-0-restarts-a-keeper.md). [One way to read it](rank-read-by-library-goes-stale-rest.md) was left, and its fix deleted this watcher with its tests.

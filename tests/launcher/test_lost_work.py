@@ -83,7 +83,7 @@ def test_a_rank_that_was_read_before_the_loop_follows_a_shrink(shell, machines, 
     job.ends_with(0)
     assert [each.name for each in shell.folder.glob("export-*")] == ["export-400.0"]
     views = Target.of_run(shell.folder / "run").folder.history().recent_views
-    if (machines, way) == (2, "drain"):  # It has saved first.
+    if way == "drain":  # It has saved first.
         assert all(each.start >= 4 for each in views if each.number > status.view)
 
 
