@@ -49,19 +49,58 @@ def test_no_rank_is_restarted_that_has_unsaved_data(shell, made_in):
 
 
 @pytest.mark.parametrize("carries", [False, True])
-def test_the_restarted_rank_closes_its_files_before_its_successor_starts(shell, carries):
+def test_no_rank_is_restarted_that_has_a_file_open_for_writing(shell, carries):
     before = """
         import atexit, gc, gzip
         seen, log = [], gzip.open(f"rows{os.environb[b'RANK'].decode()}.gz", "at")
         atexit.register(log.close), gc.freeze()
-        gzip.GzipFile.close = lambda file, close=gzip.GzipFile.close: time.sleep(0.5) or close(file)
     """
     loop = "print(n, file=log, flush=True)" + "; seen.append(n)" * carries
     write(shell, before=before, loop=loop, after="print(seen)")
     run(shell, "--until", 5, code=75)
-    assert "self-test" in run(shell).err
+    assert "self-test" not in run(shell).err
     with gzip.open(shell.folder / "rows1.gz", "rt") as rows:
         assert set(map(int, rows)) == set(range(12))
+
+
+SINKS = {
+    "a file": "open(name, 'wb', buffering=0)",
+    "a pipe": "(child := subprocess.Popen(f'cat > {name}', shell=True, stdin=-1)).stdin",
+    "an upload": "Upload()",
+}
+
+
+@pytest.mark.parametrize("sink", SINKS)
+def test_each_worker_of_a_resume_with_no_fault_ends_its_file(shell, sink):
+    before = f"""
+        import atexit, io, subprocess
+        class Upload(io.IOBase):
+            samestep_scratch, sent = True, b""
+            def writable(self): return True
+            def write(self, text): self.sent += text
+            def close(self): open(name, "wb").write(self.sent)
+        name, child = f"{{os.getpid()}}.rows", None
+        (log := {SINKS[sink]}).write(b"[")
+        atexit.register(lambda: (log.write(b"]"), log.close(), child and child.wait()))
+        open("starts", "a").write(".")
+    """
+    write(shell, before=before)
+    run(shell, "--until", 5, code=75)
+    run(shell)
+    starts = (shell.folder / "starts").stat().st_size
+    assert [each.read_text() for each in shell.folder.glob("*.rows")] == ["[]"] * starts
+
+
+def test_buffers_and_files_that_are_only_read_do_not_put_it_off(shell):
+    before = """
+        import io, multiprocessing, torch
+        kept = io.BytesIO(), io.StringIO(), open(__file__), open(os.devnull, "w")
+        pipes, lock = multiprocessing.Pipe(False), multiprocessing.get_context("spawn").Lock()
+    """
+    pytest.importorskip("torch")
+    write(shell, before=before)
+    run(shell, "--until", 5, code=75)
+    assert "self-test" in run(shell).err
 
 
 def test_it_does_not_clean_up_what_the_other_ranks_still_use(shell):
@@ -91,7 +130,7 @@ def test_and_the_restarted_rank_has_its_data_then_too(shell):
     assert json.loads((shell.folder / "seen1").read_text()) == list(range(12))
 
 
-def test_a_file_is_closed_before_the_one_that_it_writes_to(shell):
+def test_no_archive_is_left_unfinished(shell):
     before = """
         import atexit, gzip, io, zipfile
         name = f"rows{os.getpid()}"
@@ -101,9 +140,9 @@ def test_a_file_is_closed_before_the_one_that_it_writes_to(shell):
     """
     write(shell, before=before, loop="logs[0].write(b'%d ' % n); logs[1].write(b'%d ' % n)")
     run(shell, "--until", 5, code=75)
-    assert "self-test" in run(shell).err
+    run(shell)
     paths = list(shell.folder.glob("rows*.gz"))
-    assert len(paths) == 5
+    assert len(paths) == 4
     for path in paths:
         with zipfile.ZipFile(path.with_suffix(".zip")) as archive:
             assert archive.read("rows") == gzip.decompress(path.read_bytes()) != b""
@@ -111,7 +150,7 @@ def test_a_file_is_closed_before_the_one_that_it_writes_to(shell):
 
 @pytest.mark.parametrize(
     ("sink", "ranks", "is_tested"),
-    [("name", (0, 1), False), ("name", (0,), True), ("open(name, 'wb')", (0, 1), True)],
+    [("name", (0, 1), False), ("name", (0,), True), ("open(name, 'wb')", (0, 1), False)],
 )
 def test_no_parquet_file_is_left_unfinished(shell, sink, ranks, is_tested):
     parquet = pytest.importorskip("pyarrow.parquet")

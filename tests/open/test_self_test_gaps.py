@@ -1,4 +1,4 @@
-"""What the self-test of a resume misses, and what it costs."""
+"""What the self-test of a resume misses."""
 
 import pytest
 
@@ -26,17 +26,3 @@ def test_a_resume_notices_that_it_lacks_a_c_librarys_memory(shell, before, loop,
     code = job.process.wait()
     assert code in (0, 4)
     expect(code == 4 or result(job.ends_with(0)) == unbroken)
-
-
-@open_bug("self-test-skips-clean-up")
-def test_each_worker_of_a_resume_with_no_fault_ends_its_file(shell):
-    before = """
-        import atexit
-        log = open(f"{os.getpid()}.rows", "w", buffering=1)
-        print("[", file=log), atexit.register(print, "]", file=log)
-    """
-    write(shell, before=before)
-    run(shell, "--until", 5, code=75)
-    assert {each.read_text() for each in shell.folder.glob("*.rows")} == {"[\n]\n"}
-    run(shell)
-    expect({each.read_text() for each in shell.folder.glob("*.rows")} == {"[\n]\n"})
