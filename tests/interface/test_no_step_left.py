@@ -115,19 +115,50 @@ def test_a_preamble_above_a_loop_that_is_reached_runs_once_and_with_the_first_we
 
 
 SAVE = "np.savetxt('exported', w, '%d')"
-UNSEEN = {
-    "a copy above the guard": f"{LOOP[:-1]} if not done else ():",
-    "a loop that the source hides": "for step, total in [job.map_reduce(gradient), ()][done]:",
-}
 
 
-@pytest.mark.parametrize("case", UNSEEN)
-def test_what_came_before_the_skip_was_seen_is_done_again_with_the_last_weights(shell, case):
+def test_what_came_before_the_skip_is_done_again_with_the_last_weights(shell):
     write(shell, before=f"done = {OWN_FILE}", inside=SAVE)
-    edit(shell, LOOP, f"w = state['w'].copy() if done else state['w']\n    {UNSEEN[case]}")
+    copy = "w = state['w'].copy() if done else state['w']"
+    edit(shell, LOOP, f"{copy}\n    {LOOP[:-1]} if not done else ():")
     for _ in range(2):
         assert result(run(shell, workers=1)) == 12
         assert exported(shell) == ["12", "12"]
+
+
+def test_a_skip_that_the_source_hides_is_refused_and_keeps_its_export(shell):
+    write(shell, before=f"done = {OWN_FILE}", inside=f"w = state['w'] - first; {SAVE}")
+    hidden = "for step, total in [job.map_reduce(gradient), ()][done]:"
+    edit(shell, LOOP, f"first = state['w'].copy()\n    {hidden}")
+    run(shell, workers=1)
+    assert "never asked its loop for a step" in run(shell, workers=1, code=2).err
+    assert exported(shell) == ["12", "12"]
+
+
+WRITES = {
+    "only if there is none": "os.path.exists('above') or np.savetxt('above', state['w'])",
+    "by a rename": "np.savetxt('draft', state['w']); os.replace('draft', 'above')",
+    "at the end of a file": "print(state['w'], file=open('above', 'a'), flush=True)",
+    "to a file that was open": "print(state['w'], file=log, flush=True)",
+}
+
+
+@pytest.mark.parametrize("way", WRITES)
+def test_a_skip_is_refused_by_name_once_a_file_was_written_with_the_first_weights(shell, way):
+    write(shell, before="log = open('above', 'a')" * ("log" in WRITES[way]))
+    skip = f"{LOOP[:-1]} if not job.restarted else ():"
+    edit(shell, LOOP, f"if job.restarted: {WRITES[way]}\n    {skip}")
+    run(shell, workers=1)
+    assert f"and wrote `{shell.folder.resolve()}/above` with" in run(shell, workers=1, code=2).err
+
+
+def test_prints_imports_and_temporary_files_above_a_skip_are_no_writes(shell):
+    (shell.folder / "late.py").write_text("")
+    write(shell, before="import tempfile; log = open('log', 'a'); log.write('.'); log.flush()")
+    above = "import late; print('x'); open(os.devnull, 'w'); tempfile.NamedTemporaryFile().close()"
+    edit(shell, LOOP, f"{above}\n    {LOOP[:-1]} if not job.restarted else ():")
+    for _ in range(2):
+        assert result(run(shell, workers=1)) == 12
 
 
 def test_a_worker_that_skips_only_once_ends_with_a_preamble_of_the_first_weights(shell):

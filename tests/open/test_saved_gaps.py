@@ -4,22 +4,10 @@ import pytest
 
 import samestep
 from tests.interface.small_jobs import run, write
-from tests.interface.test_carried_data import edit
-from tests.interface.test_no_step_left import LOOP
 from tests.launcher.test_until_before_an_edit import launch_back_with_other_arguments
 from tests.open.expected import expect, open_bug
 
 pytestmark = pytest.mark.slow
-
-
-@open_bug("skipped-loop-has-one-state")
-def test_an_export_above_the_skip_that_spares_an_existing_file_has_the_last_weights(shell):
-    write(shell)
-    export = "if job.restarted and once('exported'): np.savetxt('exported', state['w'], '%d')"
-    edit(shell, LOOP, f"{export}\n    {LOOP[:-1]} if not job.restarted else ():")
-    for _ in range(2):
-        run(shell, workers=1)
-    expect((shell.folder / "exported").read_text().split() == ["12", "12"])
 
 
 @open_bug("launch-refuses-until-before-an-edit")

@@ -162,7 +162,7 @@ class Loop:
         agrees = self.self_check.skip_loop(self._saved, self.rank) if is_last else {}
         if self._may_skip:
             self._again.as_before = [name for name in agrees if agrees[name]]
-            error = self._skips(f"has skipped its loop, at {place}")
+            error = self._skips(f"has skipped its loop, at {place}", is_shown=True)
         elif unlike := [x for x in self._again.as_before if not agrees.get(x, True)]:
             names = dict.fromkeys(x.removesuffix(UNRECORDED) for x in unlike)
             error = UsageError(
@@ -177,17 +177,23 @@ class Loop:
         self.give_up(error)
         raise error
 
-    def _skips(self, how: str) -> UsageError:
-        """The program will never ask for a step. Starts it again, or else returns the refusal."""
+    def _skips(self, how: str, *, is_shown: bool = False) -> UsageError:
+        """The program will never ask for a step. Starts it again, or else returns the refusal.
+
+        A second start would not undo what the first has written. And unless the source `is_shown`
+        to skip, nothing tells which state the code since `join` was meant to have.
+        """
+        written = self._overwrites.written
         if self._lacks_last_data:
             if self._session.launched:
                 go_back_a_step()
-        elif self._step == self._limit:
+        elif self._step == self._limit and is_shown and not written:
             self._again.begin(self._end_without_loop, self._overwrites.for_successor)
+        wrote = f", and wrote {listed(written[:3])} with that" if written else ""
         return UsageError(
-            f"the program {how}, so it saw only the job's first state. Only the loop restores a "
-            "later one, so go through it even if the job has finished. To read a job's state, use "
-            "`samestep.load_state`"
+            f"the program {how}, so it saw only the job's first state{wrote}. Only the loop "
+            "restores a later one, so go through it even if the job has finished. To read a job's "
+            "state, use `samestep.load_state`"
         )
 
     def _end_without_loop(self) -> None:
