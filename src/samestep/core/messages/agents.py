@@ -347,6 +347,7 @@ class LoopProgress(Record, frozen=True):
     # As in `Vote`, but by local rank, and of the workers that have the state that it `holds`.
     admitted_at: dict[int, int] = field(default_factory=dict)
     needs_own_slots: bool = False  # The step function has failed when it had a survivor's too.
+    began_first: bool = False  # Its first worker was started as rank 0.
 
 
 class Following(Record, frozen=True):

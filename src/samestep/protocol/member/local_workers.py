@@ -79,7 +79,8 @@ class LocalWorkers:
     def admitted_at(self) -> dict[int, int]:
         holds = self.holds
         holders = (x for x in self.all if x.can_donate and x.step == holds)
-        return {rank: at for at, rank in sorted((x.since or 0, x.local_rank) for x in holders)[:2]}
+        oldest = sorted((x.since or 0, x.local_rank) for x in holders)
+        return {rank: at for at, rank in oldest[:3]}  # Two are enough, but the first may restart.
 
     def slots_of(self, worker: Worker) -> Spans:
         """The worker's slots. With `balance`, this includes the unclaimed rest of its share."""

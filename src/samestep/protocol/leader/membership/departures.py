@@ -170,20 +170,19 @@ def has_enough_without(term: Term, leaving: set[int]) -> bool:
 def _keeps_state(term: Term, leaving: set[int]) -> bool:
     """Whether the job could go on from the workers that stay."""
     holding = {each.machine.id for each in term.member_heartbeats if each.holds is not None}
-    holding -= leaving.union(term.directive.following)
-    if not holding or _new_first_costs_a_replay(term, leaving, holding):
-        return False
-    if _goes_back_for_heirs(term):
+    holding -= _restarted_as_first(term, leaving)
+    if holding <= leaving.union(term.directive.following) or _goes_back_for_heirs(term):
         return False
     return not moves_keeper(term.history, term.roster.policy, leaving)
 
 
-def _new_first_costs_a_replay(term: Term, leaving: set[int], holding: set[int]) -> bool:
-    """The worker that becomes rank 0 starts again, and one survivor alone must be matched."""
+def _restarted_as_first(term: Term, leaving: set[int]) -> set[int]:
+    """The machine whose only worker would become rank 0, and so be started again."""
     members = tuple(term.members.values())
-    if members[0].id not in leaving or term.roster.spares(members):
-        return False
-    return sum(each.workers for each in members if each.id in holding) <= 2
+    first = next((each for each in members if each.id not in leaving), None)
+    if first is None or first.workers > 1 or first == members[0]:
+        return set()
+    return set() if term.roster.spares(members) else {first.id}
 
 
 def _goes_back_for_heirs(term: Term) -> bool:

@@ -22,6 +22,7 @@ from samestep.core.errors import Cause
 from samestep.core.messages.agents import Heartbeat
 from samestep.core.reduce.spec import spell
 from samestep.protocol.leader.membership import seating
+from samestep.protocol.leader.membership.first_rank import as_seated
 from samestep.protocol.leader.membership.bad_links import BadLinks
 from samestep.protocol.leader.membership.shortage import Shortage
 
@@ -223,11 +224,11 @@ class Roster:
                 return without
         return self._fill(members, wanted, resize, left_out)
 
-    def within_reach(self, machines: Iterable[Machine]) -> dict[int, Heartbeat]:
-        """The heartbeats, less all that is held by spares with a bad link to these machines."""
+    def within_reach(self, machines: Sequence[Machine]) -> dict[int, Heartbeat]:
+        """The heartbeats `as_seated`, less what spares with a bad link to these machines hold."""
         cut_off = self.links.cut_off({each.id for each in machines}) & self.heartbeats.keys()
         bare = {x: replace(self.heartbeats[x], files=(), pieces=()) for x in cut_off}
-        return self.heartbeats | bare
+        return as_seated(self.heartbeats, machines) | bare
 
     def replace_slow(self, slow: Sequence[Machine], members: Sequence[Machine]) -> list[Machine]:
         """Chooses the slow members that spares of the same size will replace in the next view."""

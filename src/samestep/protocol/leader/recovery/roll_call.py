@@ -25,7 +25,7 @@ from samestep.protocol.history import first_job_id
 from samestep.protocol.layout import ranks_by_place, seats_of
 from samestep.protocol.leader.integrity import suspects
 from samestep.protocol.leader.integrity.proofs import least_trust, rank_to_restart
-from samestep.protocol.leader.membership import departures, entering, unstarted
+from samestep.protocol.leader.membership import departures, entering, first_rank, unstarted
 from samestep.protocol.leader.membership.cover import Cover
 from samestep.protocol.leader.membership.leavers import Leavers, reason_to_stay
 from samestep.protocol.leader.recovery import carried, shards, survivor
@@ -197,7 +197,8 @@ class RollCall:
                     return None
         if plan is None or (roster.needs_checkpoint and plan.is_initial):
             patient &= not failed
-            plan = plan_recovery(history, machines, roster.heartbeats, policy, patient=patient)
+            heard = first_rank.as_seated(roster.heartbeats, machines)
+            plan = plan_recovery(history, machines, heard, policy, patient=patient)
             if plan and plan.source is StateSource.CHECKPOINT:
                 plan = self._over_one_link(machines, near, patient=patient) or plan
         if plan and failed and plan.is_initial:
@@ -390,6 +391,7 @@ class RollCall:
 
     def _passing_leavers(self, staying: tuple[Machine, ...]) -> list[int]:
         answers, ids = self._answers, {machine.id for machine in staying}
+        ids -= {each.machine.id for each in answers if first_rank.starts_again(each, staying)}
         return self._leavers.awaited(
             [each for each in answers if each.machine.id not in ids],
             [each for each in answers if each.machine.id in ids],

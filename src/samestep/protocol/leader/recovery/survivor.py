@@ -69,7 +69,7 @@ def reason_to_put_off(term: Term, view: View) -> str:
     return ""
 
 
-def _at_hand(term: Term, machines: Iterable[Machine]) -> dict[int, Heartbeat]:
+def _at_hand(term: Term, machines: Sequence[Machine]) -> dict[int, Heartbeat]:
     """The heartbeats, with only the checkpoints that these machines can get now."""
     near = term.roster.within_reach(machines).items()
     return {agent: replace(x, files=()) if x.process.disk_hangs else x for agent, x in near}
@@ -122,7 +122,7 @@ def _checkpoint_due(term: Term, state: StateCheck | None) -> int | None:
         return None
     if term.directive.following or term.stop_requested:
         return None
-    history, near = term.history, _at_hand(term, term.members.values())
+    history, near = term.history, _at_hand(term, [*term.members.values()])
     last = latest_restore(history, term.roster.policy, term.member_heartbeats)
     found = newest_checkpoint(history, near, history.origin, last)
     return found[0].step if found else None
