@@ -454,13 +454,13 @@ def test_a_machine_that_returns_during_the_replay_at_the_end_causes_no_second_on
     assert finishes(job) and restores(job) == [0]
 
 
-@pytest.mark.parametrize(("spare", "rank", "lost"), [(2, 2, (2,)), (3, 0, ()), (4, 4, ())])
+@pytest.mark.parametrize(("spare", "rank", "lost"), [(2, 2, (2,)), (4, 4, ()), (8, 8, ())])
 def test_a_survivor_that_takes_a_lost_rank_drops_no_pass_in_silence(spare, rank, lost):
-    job = small_state((1, 3), slots=8, min_machines=2)
+    job = small_state((4, 1), slots=12, min_machines=2)  # A survivor keeps off rank 0.
     history = job.referee.history
     assert job.world.run(60, lambda: history.cursor == 20)
-    leader, large = leader_of(job).leader, agent_at(job, 1)
-    assert large.machine.workers == 3
+    leader, large = leader_of(job).leader, agent_at(job, 0)
+    assert large.machine.workers == 4
     assert job.world.run(5, lambda: leader.term.directive.step == 20 and leader._appended_at)
     large.die()
     job.homes["spare"] = type(job.homes.pop(large.address))("spare", spare)

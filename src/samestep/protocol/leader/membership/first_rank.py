@@ -19,6 +19,12 @@ def starts_again(heartbeat: Heartbeat, machines: Sequence[Machine]) -> bool:
     return has_state and heartbeat.loop.began_first != is_first and heartbeat.machine in machines
 
 
+def leaves_one(heartbeats: Sequence[Heartbeat], machines: Sequence[Machine]) -> bool:
+    """Whether such a start leaves only one of these machines' workers with a state."""
+    lost = sum(starts_again(each, machines) for each in heartbeats)
+    return lost > 0 and sum(bool(x) for each in heartbeats for x in each.trust) - lost == 1
+
+
 def as_seated(
     heartbeats: Mapping[int, Heartbeat], among: Sequence[Machine]
 ) -> dict[int, Heartbeat]:
