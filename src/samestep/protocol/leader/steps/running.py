@@ -26,7 +26,7 @@ from samestep.protocol.agreement import Agreement
 from samestep.protocol.layout import among_contributors, may_leave_one, vote_heads
 from samestep.protocol.leader.integrity import odd_states, proofs, suspects
 from samestep.protocol.leader.integrity.audits import Audits
-from samestep.protocol.leader.membership import departures, entering
+from samestep.protocol.leader.membership import departures, entering, first_rank
 from samestep.protocol.leader.membership.cover import Cover
 from samestep.protocol.leader.membership.cover_review import CoverReview
 from samestep.protocol.leader.recovery import carried, shards, survivor
@@ -43,6 +43,10 @@ from samestep.protocol.tally import Tally
 class Running:
     def __init__(self, term: Term, cover: Cover, view: View) -> None:
         self._term, self._cover, self._view = term, cover, view
+        # To wait for a new rank 0 costs less than to match one survivor's passes by a replay.
+        waits = view.planned and first_rank.leaves_one(term.member_heartbeats, view.machines)
+        if not view.stands_for:
+            term.roster.heartbeats |= first_rank.as_seated(term.roster.heartbeats, view.machines)
         self._monitor = Monitor(term, view)
         self._audits = Audits(term, view)
         self._stopping = Stopping(term, view)
@@ -73,7 +77,7 @@ class Running:
         term.pace.fit_counts(term.history.slots, term.routing_choice.sides)
         departures.review(term)
         self._has_lost_keeper = False
-        self._cover.enter_view(view, needs_all=self._needs_all(view.start))
+        self._cover.enter_view(view, needs_all=waits or self._needs_all(view.start))
         self._agreement = Agreement(term.history, term.members, later=self._cover.following)
         # Sharded steps are long, and under churn each may be the first of its view.
         is_new = view.start == term.unbegun == term.history.cursor > view.ahead
@@ -293,11 +297,13 @@ class Running:
     def _leaves_one(self, end: EndOfView) -> bool:
         """Whether a resize or a swap may leave one worker, whose last passes none could match."""
         sizes = [each.workers for each in self._view.machines if each.id not in end.leaving]
+        restarts = self._view.machines[0].id in end.leaving  # Another worker becomes rank 0.
+        is_one = 0 < sum(sizes) <= 1 + restarts
         if end.has_notice:
             is_level = self._term.directive.step + 1 == self._term.history.cursor
-            return self._has_state and sizes == [1] and is_level and not self._cover.following
+            return self._has_state and is_one and is_level and not self._cover.following
         narrows = end.resize and self._term.wanted_machines == 1 and 1 in sizes
-        return self._has_state and (narrows or (bool(end.leaving) and sizes == [1]))
+        return self._has_state and (narrows or (bool(end.leaving) and is_one))
 
     def _drops_keeper(self, end: EndOfView) -> bool:
         """Whether a rank may go whose data has come to differ since the last search."""
