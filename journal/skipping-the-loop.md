@@ -38,7 +38,7 @@ ask the server about that very upload. The same goes for a choice that only runn
 A better reader of source would move that border, but cannot remove it. With steps left, such a job exits 2, and deletes no checkpoint, so `load_state` gives the export back.
 `test_an_export_above_the_choice_is_refused_only_afterwards` has both programs.
 
-A file, unlike an upload, can be [put back](bugs/hidden-skip-overwrites-export.md). With no step left, the second start writes the export again, and [a little is left open](bugs/skipped-loop-has-one-state.md).
+A file, unlike an upload, can be [put back](bugs/hidden-skip-overwrites-export.md). A second start cannot undo a write, so it is now [allowed only after none, and where the source shows the skip](bugs/skipped-loop-has-one-state.md).
 
 ## A fork has its parent's first checkpoint
 

@@ -8,7 +8,9 @@
 
 **A fix that is gone.** A read did not count if it only entered a `print`. Now [every program counts as having read its rank](../assuming-a-read.md).
 
-**What is left.** Such a job exits 2, and names `--recover origin`. Without the new start it could finish with no export, so that stays.
+**Fix for a drain.** The ranks compare their states before the machine leaves, so no replay is owed. The new rank 0 begins that data afresh, as any restarted worker does that is no keeper.
+
+**What is left.** After a kill, such a job exits 2, and names `--recover origin`. Without the new start it could finish with no export, so that stays.
 `tests/open/test_shrinks.py` has an expected failure for it.
 
 One kill does the same to any long job of two workers that has such data, whether or not it read its rank.

@@ -1,4 +1,4 @@
-# A program that skips a finished job's loop cannot have both the first state and the last (fixed in part)
+# A program that skips a finished job's loop cannot have both the first state and the last
 
 **Found by** reasoning about [the second start](../skipping-the-loop.md).
 
@@ -13,5 +13,12 @@ The first state cannot simply be kept until the skip, since `if done: export()` 
 
 **Cost.** Such a program must go through its loop.
 
-**What is left.** The comparison is made only where the source shows the skip. And an export above the skip that appends, or writes only if there is no file, keeps the first weights. That is an expected failure in `tests/open/test_saved_gaps.py`.
-No fix is possible for it: `if not exists(name): save(name)` above a guard is the same code whether the file is meant to hold the first weights or the last.
+**What that left.** The comparison was made only where the source shows the skip. And an export above the skip that appends, or writes only if there is no file, kept the first weights.
+No choice of state is right for that: `if not exists(name): save(name)` above a guard is the same code whether the file is meant to hold the first weights or the last.
+
+**The second fix is a refusal.** The second start is allowed only where the source shows the skip, and the program has written no file since `join`. Otherwise the job exits 2, and names the files.
+The audit hook that keeps former files hears each opening. A file that was open in `join` counts if its offset has moved. Temporary files that are gone, compiled modules and the standard output do not.
+
+**Its cost.** A line that is logged to a file between `join` and the skip counts too, since it may hold a score of the first weights. A subprocess's write is [not heard](hidden-skip-exports-by-subprocess.md).
+
+**Tests.** `test_a_skip_is_refused_by_name_once_a_file_was_written_with_the_first_weights`, and `test_such_a_skip_is_refused_even_with_no_step_left` in `tests/interface/test_former_files.py`.

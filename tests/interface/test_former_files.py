@@ -66,6 +66,17 @@ def test_a_skip_that_no_source_shows_keeps_the_export(shell, way):
     assert not any(shell.folder.glob("run/*/former-*"))
 
 
+def test_such_a_skip_is_refused_even_with_no_step_left(shell):
+    """A second start would give `first` the last weights, and export zeros."""
+    program = PROGRAM.format(imports="", export="np.savetxt('exported', w - first)")
+    program = program.replace("    if not os.path", "    first = w.copy()\n    if not os.path")
+    (shell.folder / "train.py").write_text(program)
+    run(shell, workers=1)
+    (shell.folder / "reached").rename(shell.folder / "done")
+    assert "never asked its loop for a step" in run(shell, workers=1, code=2).err
+    assert float((shell.folder / "exported").read_text()) == 28
+
+
 def test_so_it_does_with_no_launcher(shell):
     def python(*arguments, code=0):
         options = {"program": [sys.executable], "env": {"SAMESTEP_DIR": "run"}, "code": code}
@@ -88,7 +99,7 @@ def test_so_does_a_rerun_that_is_stopped_before_its_skip_shows(shell, number):
         shell.until(lambda: "stopping" in job.err)
         (shell.folder / "hold").unlink()
     shell.until(lambda: job.process.poll() is not None)
-    assert job.process.returncode in ((0, 75) if number == signal.SIGTERM else [130])
+    assert job.process.returncode in ((2, 75) if number == signal.SIGTERM else [130])
     assert exported(shell) == export
 
 

@@ -115,24 +115,19 @@ def test_a_preamble_above_a_loop_that_is_reached_runs_once_and_with_the_first_we
 
 
 SAVE = "np.savetxt('exported', w, '%d')"
+UNSEEN = {
+    "a copy above the guard": f"{LOOP[:-1]} if not done else ():",
+    "a loop that an index chooses": "for step, total in [job.map_reduce(gradient), ()][done]:",
+}
 
 
-def test_what_came_before_the_skip_is_done_again_with_the_last_weights(shell):
+@pytest.mark.parametrize("case", UNSEEN)
+def test_what_came_before_the_skip_was_seen_is_done_again_with_the_last_weights(shell, case):
     write(shell, before=f"done = {OWN_FILE}", inside=SAVE)
-    copy = "w = state['w'].copy() if done else state['w']"
-    edit(shell, LOOP, f"{copy}\n    {LOOP[:-1]} if not done else ():")
+    edit(shell, LOOP, f"w = state['w'].copy() if done else state['w']\n    {UNSEEN[case]}")
     for _ in range(2):
         assert result(run(shell, workers=1)) == 12
         assert exported(shell) == ["12", "12"]
-
-
-def test_a_skip_that_the_source_hides_is_refused_and_keeps_its_export(shell):
-    write(shell, before=f"done = {OWN_FILE}", inside=f"w = state['w'] - first; {SAVE}")
-    hidden = "for step, total in [job.map_reduce(gradient), ()][done]:"
-    edit(shell, LOOP, f"first = state['w'].copy()\n    {hidden}")
-    run(shell, workers=1)
-    assert "never asked its loop for a step" in run(shell, workers=1, code=2).err
-    assert exported(shell) == ["12", "12"]
 
 
 WRITES = {
@@ -163,7 +158,7 @@ def test_prints_imports_and_temporary_files_above_a_skip_are_no_writes(shell):
 
 def test_a_worker_that_skips_only_once_ends_with_a_preamble_of_the_first_weights(shell):
     write(shell, after="print('k is', k)")
-    guard = "not (job.restarted and once('skipped'))"
+    guard = "not (job.restarted and not os.path.isdir('skipped') and not os.mkdir('skipped'))"
     edit(shell, LOOP, f"k = int(state['w'][0])\n    {LOOP[:-1]} if {guard} else ():")
     for _ in range(2):
         done = run(shell, workers=1)

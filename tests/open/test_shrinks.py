@@ -1,5 +1,7 @@
 """A job that loses a machine is refused."""
 
+import os
+import signal
 import sys
 
 import pytest
@@ -17,14 +19,17 @@ def history_of(shell):
     return Target.of_run(shell.folder / "run").folder.history()
 
 
-def without_its_first_machine(shell, **options):
+def without_its_first_machine(shell, way, **options):
     job = shell.start(*SHRINKING, "--machines", 3, "train.py", **options)
     shell.until((shell.folder / "begun").exists)
     if any(len(each.machines) < 3 for each in history_of(shell).recent_views):
         pytest.skip("a machine came late, so its worker did not begin with its rank")
     status = shell.status_when(lambda now: now.named and now.committed_steps > 4)
     options = "--machine", first_agent(status).address, "--within", 600, "--timeout", 100
-    shell.start("drain", "--dir", "run", *options).process.wait()  # The job may end first.
+    if way == "kill":
+        os.kill(first_agent(status).pid, signal.SIGKILL)
+    else:
+        shell.start("drain", "--dir", "run", *options).process.wait()  # The job may end first.
     (shell.folder / "go").touch()
     shell.until(lambda: job.process.poll() is not None)
     return job
@@ -39,12 +44,14 @@ runpy.run_module("samestep", run_name="__main__")
 """
 
 
-@open_bug("drain-of-rank-0-restarts-a-keeper")
-def test_a_long_job_with_unsaved_data_and_a_kept_rank_survives_a_drain(shell):
+@pytest.mark.parametrize(
+    "way", ["drain", pytest.param("kill", marks=open_bug("drain-of-rank-0-restarts-a-keeper"))]
+)
+def test_a_long_job_with_unsaved_data_survives_the_loss_of_its_first_machine(shell, way):
     before = "IS_MAIN = os.environ['RANK'] == '0'\nrest = None"
     loop = f"rest = rest or (x for x in range(999)); next(rest); {PASS}"
     write(shell, before=before, loop=loop, steps=400)
-    job = without_its_first_machine(shell, program=(sys.executable, "-c", AS_IF_LONG))
+    job = without_its_first_machine(shell, way, program=(sys.executable, "-c", AS_IF_LONG))
     if code := job.process.returncode:
         assert code == 2 and "no worker is left that has `rest`" in job.err
     expect(code == 0)

@@ -22,8 +22,8 @@ from samestep.core.errors import Cause
 from samestep.core.messages.agents import Heartbeat
 from samestep.core.reduce.spec import spell
 from samestep.protocol.leader.membership import seating
-from samestep.protocol.leader.membership.first_rank import as_seated
 from samestep.protocol.leader.membership.bad_links import BadLinks
+from samestep.protocol.leader.membership.first_rank import as_seated
 from samestep.protocol.leader.membership.shortage import Shortage
 
 _QUIET_S = 2.0  # If no new agent has come for this long, no more are expected.
