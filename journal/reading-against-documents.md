@@ -45,8 +45,8 @@ The source is the code and docstrings of 2027.1.0, the version that CI pins. The
 | A folder with no objects is missing | `_ls` raises `FileNotFoundError` | Holds. `Archive` and `files_in` take that for empty |
 | A read is not cached | `_cat_file` | Holds |
 | An object appears whole | `_pipe_file`: one request below 100 MiB, and otherwise an upload that is completed or aborted | Holds |
-| `mode="create"` is exclusive | `_pipe_file` sends `If-None-Match` in both cases, and says that this is known to work only on Amazon's S3 | Holds where the store obeys it, as the manual requires. `create_new` would not notice a store that ignores the header |
-| "It exists" means that another writer was first | `_error_wrapper` repeats a write whose answer was lost | Not always. The claim and the lease read the object back. `pool_sets.form` does not, so it gives up its own claim, and the next set forms after three time-outs |
+| `mode="create"` is exclusive | `_pipe_file` sends `If-None-Match` in both cases, and says that this is known to work only on Amazon's S3 | Holds where the store obeys it, as the manual requires. A store that ignores the header [is refused](bugs/store-ignores-conditional-writes.md) |
+| "It exists" means that another writer was first | `_error_wrapper` repeats a write whose answer was lost | Not always. So the claim, the lease and `pool_sets.form` read the object back |
 | "Errors that may pass are retried for 15 seconds" | `retries = 5` and `read_timeout = 15`, around botocore's own retries | **Lead: a long silent wait.** `_call` looks at its clock only between calls, and sets no time-out. Probe: a read of one byte, from a local socket that never answers, had not returned when it was ended after eight minutes. In a job the deadlines still apply |
 
 ## SQLite

@@ -2,7 +2,9 @@
 
 import errno
 import os
+import secrets
 import time
+from contextlib import suppress
 
 from samestep.core.errors import UsageError, trying_to
 from samestep.system.anchors import anchor, making
@@ -62,6 +64,24 @@ def _require_owner(folder: Location, owner: int, job: int) -> None:
         )
 
 
+def require_exclusive_writes(folder: Location) -> None:
+    """Raises `UsageError` for a store that takes a conditional write and ignores the condition."""
+    if isinstance(folder, Url):
+        probe = folder / f"samestep.probe-{secrets.token_hex(8)}"
+        is_ignored = create_new(probe, b"first\n") and create_new(probe, b"second\n")
+        with suppress(OSError):
+            probe.unlink()
+        if is_ignored:
+            raise _lacks_conditions(folder, "it has written over an object that exists")
+
+
+def _lacks_conditions(folder: Url, sign: object) -> UsageError:
+    return UsageError(
+        f"the store of {folder} lacks conditional writes (If-None-Match), which keep two jobs out "
+        f"of one folder: {sign}. Use another store, or a folder"
+    )
+
+
 def create_new(path: Location, content: bytes) -> bool:
     """Returns False if the file exists. This works on every shared file system, unlike links."""
     try:
@@ -74,10 +94,7 @@ def create_new(path: Location, content: bytes) -> bool:
         return False
     except OSError as error:
         if isinstance(path, Url) and error.errno == errno.ENOSYS:
-            raise UsageError(
-                f"the store of {path.parent} lacks conditional writes (If-None-Match), which keep "
-                f"two jobs out of one folder: {error.strerror}. Use another store, or a folder"
-            ) from None
+            raise _lacks_conditions(path.parent, error.strerror) from None
         raise
     try:
         with file:

@@ -29,7 +29,7 @@ from samestep.core.entries import Halt
 from samestep.core.errors import DataError, UsageError, trying_to
 from samestep.core.seats import Seats
 from samestep.storage.archive import Archive, Superseded
-from samestep.storage.claims import create_new
+from samestep.storage.claims import create_new, require_exclusive_writes
 from samestep.storage.tenancy import evict, free_if_unused
 from samestep.system.anchors import anchor
 from samestep.system.atomic import write_durably
@@ -144,9 +144,12 @@ def form(folder: Location, sign: Sign) -> bool:
     """Returns False if another machine was first, or has claimed a later set meanwhile."""
     old, own = Archive(folder), Archive(folder, sign.number)
     with trying_to(f"write to {folder}"), suppress(Superseded):
-        if not create_new(own.mark(sign.number, "claimed"), sign.name.encode()):
+        require_exclusive_writes(folder)
+        claim, name = own.mark(sign.number, "claimed"), sign.name.encode()
+        # A write whose answer was lost is repeated, and then finds its own object.
+        if not create_new(claim, name) and claim.read_bytes() != name:
             return False
-        anchor(folder, own.mark(sign.number, "claimed"))
+        anchor(folder, claim)
         own.keep_earlier_releases_out()
         show(folder, sign)
         source, payloads = -1, []

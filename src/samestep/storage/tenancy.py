@@ -25,7 +25,7 @@ from pathlib import Path
 from samestep.core.errors import DataError, UsageError, trying_to
 from samestep.storage.archive import Archive
 from samestep.storage.checkpoints import FOLDER, Checkpoints
-from samestep.storage.claims import FolderClaim, create_new
+from samestep.storage.claims import FolderClaim, create_new, require_exclusive_writes
 from samestep.storage.run_files import RunFiles
 from samestep.system.anchors import making
 from samestep.system.atomic import write_durably
@@ -284,6 +284,8 @@ class Tenancy:
     def _renew(self) -> None:
         if self._renewed_at is not None and time.monotonic() < self._renewed_at + RENEW_S / 2:
             return
+        if self._renewed_at is None:
+            require_exclusive_writes(self._folder)
         path, is_new, has_lapsed = self._folder / _LEASE, False, False
         began_at = time.monotonic()
         while not self._is_ours(seen := self._lease()):
