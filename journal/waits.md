@@ -41,7 +41,7 @@ The leader works out its reasons at every tick, and a new leader begins its cloc
 | The other hosts of a new job with no shared folder | None, by design | |
 | The comparison of its ledgers | A fixed time | It goes on |
 | A pool's set of coordinators | Three time-outs with no new sign, which double | It forms the next set |
-| The shared folder, to find a set | None, by design | |
+| The shared folder, to find a set | None, by design | [It says so](bugs/hung-folder-holds-a-newcomer-in-silence.md) after a time-out |
 | The shared folder, to hand in a halt | Ten minutes | The next launch on its `--dir` |
 | A child's exit | A fixed time since its last notice of progress | SIGKILL |
 
@@ -61,7 +61,6 @@ The leader works out its reasons at every tick, and a new leader begins its cloc
 None of these was tried on real processes.
 
 - Ranks that all hang for good are replaced for ever, each time with twice the time. The job never halts.
-- `own_set._find_set` reads the folder on the main thread, with no limit. A mount that hangs there holds that machine, which has no rank yet, with nothing in its log.
 - `departures.release` keeps a leaver past its notice while it is a view's source. Only that step's deadlines end this.
 - `CheckpointSchedule.review` has no clock of its own before a first writer answers.
 - `BackgroundDisk._make_claims` holds its thread until the run's token has been read.

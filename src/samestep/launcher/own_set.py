@@ -11,6 +11,7 @@ import secrets
 import signal
 import sys
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
@@ -61,7 +62,8 @@ def serve_pool(commands: Commands, shared: Location, *, seats: int, port: int) -
     while True:
         signal.signal(signal.SIGTERM, lambda *_: sys.exit(Exit.STOPPED))
         try:
-            found = _find_set(commands, watch, knock, seats=seats, port=port)
+            find = partial(_find_set, commands, watch, knock, seats=seats, port=port)
+            found = asyncio.run(_await_folder(find, shared, commands.options.machine_timeout))
         except DataError as error:
             if trouble != (trouble := str(error)):
                 log.warning("waiting for the shared folder: %s", error)
@@ -71,6 +73,17 @@ def serve_pool(commands: Commands, shared: Location, *, seats: int, port: int) -
         if found and (end := _serve_set(commands, watch, found)):
             return end
         time.sleep(watch.newcomers_pause_s)
+
+
+async def _await_folder(
+    find: Callable[[], Sign | RunResult | None], shared: Location, timeout_s: float
+) -> Sign | RunResult | None:
+    """A mount that hangs holds only a thread, so the machine says so, and still heeds a signal."""
+    finding, began_at = on_a_thread(find), time.monotonic()
+    while not (await asyncio.wait([finding], timeout=timeout_s))[0]:
+        timeout_s = time.monotonic() - began_at
+        log.warning("waiting for the shared folder: %s has taken %.0f s so far", shared, timeout_s)
+    return finding.result()
 
 
 def _find_set(
