@@ -12,4 +12,4 @@
 
 **Cost.** Such a command needs `SAMESTEP_TRUST=1` for a run that has ended, if its store was named with another home or under 0.5.0.
 
-**What is left.** A run that is given another `--checkpoint-dir` [still reads the former ones](strangers-former-store-is-read.md).
+A run that is given another `--checkpoint-dir` [had the same fault](strangers-former-store-is-read.md).

@@ -36,12 +36,6 @@ def test_no_command_calls_the_coordinators_that_their_note_lists(shell):
     expect(not is_called(shell, line, lambda address: launched | {"coordinators": [address]}))
 
 
-@open_bug("strangers-former-store-is-read")
-def test_a_job_that_i_move_calls_no_store_of_theirs(shell):
-    line = *RUN, "--checkpoint-dir", "mine", "train.py"
-    expect(not is_called(shell, line, lambda address: {"checkpoint_dir": f"http://{address}/x"}))
-
-
 @open_bug("strangers-ledger-names-metrics")
 def test_their_ledger_chooses_no_name_that_my_callback_gets(shell):
     write(shell, loop="step.metrics['ran'] = n")

@@ -170,7 +170,12 @@ def test_with_no_home_a_run_still_trusts_its_own_checkpoints(shell):
     assert has_run(shell)
 
 
-@pytest.mark.parametrize("line", ["status --dir run", "stop --dir run", "export run -o x", *LINES])
+MOVE = "run --dir run --coordinators 1 --checkpoint-dir mine train.py"
+
+
+@pytest.mark.parametrize(
+    "line", ["status --dir run", "stop --dir run", "export run -o x", *LINES, MOVE]
+)
 def test_no_command_calls_the_store_that_their_note_names(shell, line):
     write(shell)
     as_another_user(shell, *RUN, "--until", 8, "train.py", code=75)

@@ -237,6 +237,23 @@ def test_a_job_moves_off_the_store_with_its_checkpoints(shell, store):
     assert samestep.load_state(shell.folder / "shared", "best")["w"][0] == 3
 
 
+def test_with_another_home_a_job_moves_off_the_store_only_with_trust(shell, store):
+    write(shell, loop="if n == 2: job.checkpoint('best')")
+    run(shell, "--checkpoint-dir", store.url, "--until", 4, workers=1, code=75)
+    shell.environment["XDG_STATE_HOME"] = str(shell.folder / "another home")
+    requests, moved = store.relay.requests, ("--checkpoint-dir", "shared")
+    assert store.url in run(shell, *moved, workers=1, code=2).err
+    assert store.relay.requests == requests
+    run(shell, *moved, "--trust", "--until", 8, workers=1, code=75)
+    assert samestep.load_state(shell.folder / "shared", "best")["w"][0] == 3
+    requests = store.relay.requests
+    for lost in (shell.folder / "shared").glob("**/step-*3-*"):
+        lost.unlink()
+    finished = run(shell, *moved, workers=1)
+    assert result(finished) == 12 and "is passed over" in finished.err
+    assert store.relay.requests == requests
+
+
 def test_a_pool_on_the_store_restarts_on_its_own_disk(shell, store):
     write(shell, loop="if n == 5 and once('held'): time.sleep(1000)")
     host, port = f"{network_of_this_process()}.1", 29610  # A pool also takes the next ports.

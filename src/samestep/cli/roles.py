@@ -57,6 +57,9 @@ def coordinator(
     heritage: Annotated[
         str, Option(hidden=True, help="What the launcher found of earlier runs, in JSON.")
     ] = "null",
+    trust: Annotated[
+        bool, Option("--trust", help="Read the job's former store, though you have not named it.")
+    ] = False,
     verbose: Verbose = False,
 ) -> None:
     """Hold one copy of a job's ledger, and lead the job when elected."""
@@ -68,6 +71,8 @@ def coordinator(
             f"--listen {listen} must be one of --coordinators, spelled the same, or give --spare"
         )
     secret = read_secret(secret_file)
+    if trust:
+        seals.trust()
     log_as(_name("coordinator", folder), verbose=verbose)
     # Each role is imported only when it is run, so that neither waits for the other's imports.
     from samestep.coordinator.main import serve

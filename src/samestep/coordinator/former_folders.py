@@ -15,6 +15,7 @@ from samestep.protocol.history import History
 from samestep.protocol.retention import File
 from samestep.storage.checkpoints import Checkpoints
 from samestep.storage.claims import claim_shared
+from samestep.storage.own_jobs import objection_to_former
 from samestep.storage.programs import Programs
 from samestep.storage.traffic import Traffic, Unreadable
 from samestep.system.event_loop import on_a_thread
@@ -39,8 +40,19 @@ async def unless_hung(
     return working.result()
 
 
-async def bring_checkpoints(history: History, formers: list[str], folder: Location) -> None:
-    """Copies those that the job keeps and `folder` lacks. Raises `DataError`."""
+async def require_readable(former: str) -> None:
+    if objection := await on_a_thread(partial(objection_to_former, former)):
+        raise UsageError(objection)
+
+
+async def bring_checkpoints(
+    history: History, formers: list[str], folder: Location, *, is_moving: bool
+) -> None:
+    """Copies those that the job keeps and `folder` lacks. Raises `DataError`.
+
+    A store that the user has not named is passed over, but while the job `is_moving` to this
+    folder it raises `UsageError`, since the checkpoints would be left behind.
+    """
     kept, job = [each.files for each in history.retention.kept.values()], history.job
 
     async def lacking() -> set[File]:
@@ -49,7 +61,9 @@ async def bring_checkpoints(history: History, formers: list[str], folder: Locati
 
     unread: dict[File, DataError] = {}
     for former in reversed(formers):
-        if (wanted := await lacking()) and (found := wanted & await _files_in(former)):
+        if (wanted := await lacking()) and is_moving:
+            await require_readable(former)
+        if wanted and (found := wanted & await _files_in(former)):
             log.warning("copying the job's checkpoints from %s to %s", former, folder)
             await on_a_thread(partial(claim_shared, folder, job))
             with suppress(DataError):  # Only a replay of edited steps would miss them.
@@ -78,6 +92,7 @@ async def _fetch(file: File, former: Location, folder: Location, job: int) -> di
 
 async def _files_in(former: str) -> set[File]:
     try:
+        await require_readable(former)
         return set(await unless_hung(former, Checkpoints([locate(former)]).paths))
     except (DataError, UsageError) as error:
         log.warning("the job's former shared folder is passed over: %s", error)

@@ -17,7 +17,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from samestep.coordinator.archivist import Archivist, LearnedLog
-from samestep.coordinator.former_folders import bring_checkpoints, unless_hung
+from samestep.coordinator.former_folders import bring_checkpoints, require_readable, unless_hung
 from samestep.core import entries
 from samestep.core.entries import Break, Checkpoint, Commit, Entry, Finish, Halt, Run, TakeUp, View
 from samestep.core.errors import DataError, Exit, UsageError, trying_to
@@ -241,6 +241,7 @@ class SharedHistory:
         history = self._history
         last, is_found = history.proven_folder, False
         for former in self._formers([last] if last else []):
+            await require_readable(former)
             with suppress(OSError, DataError, UsageError):  # That may be why the job leaves it.
                 if (
                     await unless_hung(former, FolderClaim(folder := locate(former)).owner)
@@ -330,7 +331,9 @@ class SharedHistory:
             return
         self.trouble = "copying the checkpoints from the job's former shared folder"
         try:
-            await bring_checkpoints(history, formers, self._archivist.checkpoint_dir)
+            folder = self._archivist.checkpoint_dir
+            is_moving = not await self._is_last(folder)
+            await bring_checkpoints(history, formers, folder, is_moving=is_moving)
         except DataError as error:
             raise UsageError(f"the job's checkpoints cannot follow it: {error}") from None
         finally:

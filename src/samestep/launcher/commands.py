@@ -51,7 +51,7 @@ class Commands:
         own += [f"--former-checkpoint-dir={self.former}"] if self.former else []
         if heritage := self.heritages.get(place):
             own += [f"--heritage={msgspec.json.encode(heritage).decode()}"]
-        return ["coordinator", *own, *self.options.flags("checkpoint_dir", "verbose")]
+        return ["coordinator", *own, *self.options.flags("checkpoint_dir", "trust", "verbose")]
 
     def agent(self, number: int) -> list[str]:
         own = self._common(f"agent-{number}")

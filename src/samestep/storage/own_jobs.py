@@ -13,8 +13,8 @@ import msgspec
 
 from samestep.core.entries import SourceFile, Start
 from samestep.core.errors import UsageError
-from samestep.system.paths import Location
-from samestep.system.seals import home_folder, in_home
+from samestep.system.paths import Location, is_url, locate
+from samestep.system.seals import TRUST_VARIABLE, has_trust, home_folder, in_home
 
 
 def note_as_own(job: int, start: Start, files: Sequence[SourceFile]) -> None:
@@ -51,6 +51,20 @@ def not_chosen(shared: Location, by: str) -> UsageError:
         f"{by} names {str(shared)!r} as the shared folder, and you have not used that with this "
         "home. It would get your source and checkpoints. If it is yours, name it with "
         "--checkpoint-dir"
+    )
+
+
+def objection_to_former(former: str) -> str:
+    """Why a shared folder that the job has left may not be read, if it may not. It may block.
+
+    A stranger's run can name any host as its store, and this user's credentials would go there.
+    """
+    if not is_url(former) or has_trust() or was_chosen(locate(former)):
+        return ""
+    return (
+        f"the job's former shared folder is {former!r}, and you have not used that store with this "
+        "home. It would be called with your credentials, for the job's last steps and checkpoints. "
+        f"If it is yours, give --trust once, or set {TRUST_VARIABLE}=1"
     )
 
 
