@@ -145,9 +145,9 @@ def form(folder: Location, sign: Sign) -> bool:
     old, own = Archive(folder), Archive(folder, sign.number)
     with trying_to(f"write to {folder}"), suppress(Superseded):
         require_exclusive_writes(folder)
-        claim, name = own.mark(sign.number, "claimed"), sign.name.encode()
+        claim, ours = own.mark(sign.number, "claimed"), sign.name.encode()
         # A write whose answer was lost is repeated, and then finds its own object.
-        if not create_new(claim, name) and claim.read_bytes() != name:
+        if not create_new(claim, ours) and claim.read_bytes() != ours:
             return False
         anchor(folder, claim)
         own.keep_earlier_releases_out()
