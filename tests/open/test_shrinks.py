@@ -20,13 +20,15 @@ def history_of(shell):
 
 
 def without_its_first_machine(shell, way, **options):
-    job = shell.start(*SHRINKING, "--machines", 3, "train.py", **options)
+    job = shell.start(*SHRINKING, "--machines", 3, "--machine-timeout", 4, "train.py", **options)
     shell.until((shell.folder / "begun").exists)
     if any(len(each.machines) < 3 for each in history_of(shell).recent_views):
         pytest.skip("a machine came late, so its worker did not begin with its rank")
     status = shell.status_when(lambda now: now.named and now.committed_steps > 4)
     options = "--machine", first_agent(status).address, "--within", 600, "--timeout", 100
-    if way == "kill":
+    if way == "silence":  # The launcher would start a killed one again.
+        os.kill(first_agent(status).pid, signal.SIGSTOP)
+        shell.until(lambda: len(history_of(shell).view.machines) < 3)
         os.kill(first_agent(status).pid, signal.SIGKILL)
     else:
         shell.start("drain", "--dir", "run", *options).process.wait()  # The job may end first.
@@ -45,7 +47,7 @@ runpy.run_module("samestep", run_name="__main__")
 
 
 @pytest.mark.parametrize(
-    "way", ["drain", pytest.param("kill", marks=open_bug("drain-of-rank-0-restarts-a-keeper"))]
+    "way", ["drain", pytest.param("silence", marks=open_bug("drain-of-rank-0-restarts-a-keeper"))]
 )
 def test_a_long_job_with_unsaved_data_survives_the_loss_of_its_first_machine(shell, way):
     before = "IS_MAIN = os.environ['RANK'] == '0'\nrest = None"
