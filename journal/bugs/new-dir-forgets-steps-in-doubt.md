@@ -14,4 +14,4 @@ except under the entries of 0.5.0, which has deleted it.
 
 **Cost.** A longer review, and an older checkpoint, if another device takes a machine's place on its host or gets its address.
 
-**Left.** Nothing relates a machine with a new name and a new address to the one that it was. That is [another bug](new-host-forgets-steps-in-doubt.md).
+**What failed.** Nothing related a machine with a new name and a new address to the one that it was. The guess has since given way to [another rule](new-host-forgets-steps-in-doubt.md).

@@ -4,9 +4,6 @@ import re
 
 import pytest
 
-from samestep.core.entries import decode
-from samestep.postmortem.series import rows_of
-from samestep.storage.run_files import RunFiles
 from tests.interface.small_jobs import result, run, write
 from tests.open.expected import expect, open_bug
 
@@ -87,17 +84,3 @@ def test_a_programs_single_change_of_one_bit_is_not_undone_unasked(shell):
     loop = "if (n, job.rank) == (7, 1) and once('changed'): state['rates'][0] = 1.25"
     write(shell, before="state['rates'] = np.ones(2)", loop=loop)
     expect(ended(shell).process.returncode == 4)
-
-
-@open_bug("suspects-metrics-are-kept")
-def test_a_review_leaves_no_metric_that_a_wrong_state_gave(shell):
-    loop = """
-    if (n, job.rank) == (70, 1) and once("flipped"):
-        state["ballast"].view(np.uint32)[9] ^= 1 << 21
-    if job.rank == 1:
-        step.metrics["weight"] = float(state["ballast"][9])
-    """
-    write(shell, before=f"{BEFORE}scale = lambda part: 1", loop=loop, steps=140)
-    assert "had a wrong state" in ended(shell).ends_with(0).err
-    rows = rows_of(map(decode, RunFiles(shell.folder / "run").payloads())).values()
-    expect({row["weight"] for row in rows if row} == {1})

@@ -15,7 +15,7 @@ class Drifts:
     def __init__(self, world, history):
         self.once = set()  # Workers that change their state in their next pass.
         self.always = None  # A rank that does so on its way to a step, if it is one of several.
-        self.happened = False
+        self.happened, self.changed = False, set()  # Those are the workers that have done so.
         self._world, self._history = world, history
         self._ended_by = defaultdict(set)
         self._is_single = True
@@ -45,6 +45,7 @@ class Drifts:
             self._world.note("drift", worker.address, task.step)
             worker.state = worker.state + np.float32(is_odd or self._world.random.uniform(1, 2))
             self.once.discard(worker)
+            self.changed.add(worker)
             self._changed_at.add(task.step)
             self._single_at.update([task.step] * self._is_single)
             self.happened = True

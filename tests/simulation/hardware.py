@@ -2,6 +2,7 @@
 
 Only a faulty machine is named or kept out. A halt that names the first wrong step is right about
 it. No job commits on top of a wrong step that it has reviewed, or past the program's mistake.
+No logger gets a row from a state that is later found wrong, and the ledger keeps none.
 """
 
 import re
@@ -10,7 +11,7 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from samestep.core.entries import Commit, Finding, Finish, Halt, Policy, Tie
+from samestep.core.entries import Commit, Finding, Finish, Halt, Policy, Relogged, Tie
 from samestep.core.errors import TURNED_AWAY
 from samestep.core.messages.shards import NewWeights, Writing
 
@@ -38,6 +39,7 @@ class HardwareReferee(Referee):
     def __init__(self, job):
         super().__init__(job)
         self.drifts, self._in_doubt = Flips(job.world, self.history), False
+        self._found_at = None  # The step of the first finding.
 
     def first_wrong_step(self):
         wrong = (
@@ -58,6 +60,9 @@ class HardwareReferee(Referee):
                 events["faulty machine kept out"] += entry.is_final
                 self._in_doubt = True
                 events[f"wrong {entry.what}"] += 1
+                self._found_at = self._found_at or entry.step
+            case Relogged():
+                events["row replaced"] += 1
             case Tie():
                 self._in_doubt = True
             case Commit() | Finish() if self._in_doubt:
@@ -70,6 +75,10 @@ class HardwareReferee(Referee):
                 events["first wrong step named"] += 1
             case Halt():
                 events["difference that follows the rank"] += "then went to" in entry.reason
+        if self._found_at and len(flips.changed) == 1:  # Another may have died before a comparison.
+            require(
+                all("drift" not in row for row in self.deliveries.rows), "a wrong row was given"
+            )
         super().reported(index, entry)
 
 
@@ -129,7 +138,7 @@ def simulate_holders(world):
         simulate(world, HolderJob)
 
 
-def simulate(world, job_class=HardwareJob):
+def simulate(world, job_class=HardwareJob, *, has_callback=False):
     random = world.random
     machines = random.choice([3, 4, 6])
     policy = Policy(
@@ -149,7 +158,7 @@ def simulate(world, job_class=HardwareJob):
             slots=random.choice([None, 7, 16]),
         )
         job.start = replace(job.start, balance=bool(job.slots) and random.random() < 0.5)
-        job.habits = program.Habits(period=random.choice([1, 1, 4]))
+        job.habits = program.Habits(period=random.choice([1, 1, 4]), has_callback=has_callback)
         flips, step = job.referee.drifts, random.randint(1, 11)
         if random.random() < 0.25:
             flips.always = random.randrange(machines), step

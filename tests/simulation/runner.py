@@ -43,6 +43,7 @@ SCENARIOS = {
     "stores": stores.simulate,
     "forks": forks.simulate,
     "hardware": hardware.simulate,
+    "relogging": partial(hardware.simulate, has_callback=True),
     "holders": hardware.simulate_holders,
     "stages": stages.simulate,
     "pools": pools.simulate,

@@ -195,6 +195,8 @@ class Worker(Process):
         if habits.has_callback:
             self._metrics = {"step": self.step - 1.0, f"rank {self._rank}": 1.0}
         self.job.referee.drifts.passed(self, self._task)
+        if habits.has_callback and self in self.job.referee.drifts.changed:
+            self._metrics["drift"] = 1.0
         if fresh and self.step == habits.breaks_at:
             self.left = True
             self._work(self.world.duration(0.3), self._say, Left())

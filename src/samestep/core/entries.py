@@ -453,6 +453,13 @@ class Delivered(Record, frozen=True, tag=16):
     collects: bool = False  # Whether the callback is known to change carried data.
 
 
+class Relogged(Record, frozen=True, tag=30):
+    """A replay's metrics for this step. They replace those that a wrong state may have given."""
+
+    step: int
+    metrics: dict[str, float]
+
+
 class Run(Record, frozen=True, tag=13):
     """Opens a run. It is written again, with the same number, for another size or token."""
 
@@ -588,6 +595,7 @@ Entry = (
     | Finding
     | Tie
     | Doubt
+    | Relogged
 )
 
 encode = msgspec.msgpack.Encoder().encode

@@ -27,6 +27,7 @@ from samestep.core.entries import (
     Machine,
     Matched,
     Pacing,
+    Relogged,
     Resize,
     Settings,
     Sharding,
@@ -129,6 +130,8 @@ class History:
         self.rows = RowIndex(self.commits)
         self.delivered = 0  # See `Delivered`.
         self.collects = False  # Likewise.
+        # After a state has gone wrong, the first step whose metrics a replay has yet to replace.
+        self.relog_from: int | None = None
         self.broke_at: int | None = None  # A run that does not finish the job takes this back.
         self.left_at: int | None = None  # The same, but it is kept until the next commit.
         self.finished = False
@@ -302,7 +305,7 @@ class History:
                 self.slots, self.chain = entry.next_slots, entry.chain
                 self.recent_commits.append(entry)
                 self._note_metrics(entry)
-                self.delivered = entry.delivered
+                self.delivered, self.relog_from = entry.delivered, None
                 self.collects |= entry.collects
                 self.outdated = dict.fromkeys(entry.outdates, entry.step) | self.outdated
                 self.pacing = entry.pacing or self.pacing
@@ -396,6 +399,11 @@ class History:
                 self._note_state(entry.commit.step, entry.commit.state)
             case Finding():
                 self.trial = None  # That machine had a part in its results.
+                if not entry.what.is_work:
+                    self._doubt_rows()
+            case Relogged():
+                self.relog_from = entry.step + 1
+                self.metrics |= entry.metrics
             case Delivered():
                 self.delivered = entry.step
                 self.collects |= entry.collects
@@ -421,6 +429,8 @@ class History:
                 if not self._break_compared or entry.code is Exit.USAGE:  # As for a second loop.
                     self._take_break_back()
                 self.halt, self.last_halt, self.trial = entry, entry, None
+                if entry.cause is Cause.STATES_DIFFER:
+                    self._doubt_rows()
                 if entry.code in (Exit.FINISHED, Exit.STOPPED):
                     self._clean_halt, self.may_lack_commits = entry, False
                     self._proven_resize = None
@@ -441,7 +451,7 @@ class History:
                 self.may_lack_commits = True
             case Fork():
                 self.forks.append(entry)
-                self.marked, self.outdated = {}, {}
+                self.marked, self.outdated, self.relog_from = {}, {}, None
                 self.matching.note_match(entry.step)
                 self.shared_folders, self.proven_folder = [], ""
                 self._clean_halt = self.finished_at = self.failed_pass = None
@@ -456,6 +466,12 @@ class History:
     def names_of(self, step: int) -> tuple[str, ...]:
         """The names that the checkpoint of this step holds now."""
         return tuple(sorted(name for name, at in self.named.items() if at == step))
+
+    def _doubt_rows(self) -> None:
+        """A wrong state may have given the metrics of every pass since the last comparison."""
+        if self.metrics:
+            self.relog_from = max(self.checks.step, self.origin)
+            self.delivered = min(self.delivered, self.relog_from)
 
     def _take_rows_back(self, view: View) -> None:
         """What the callback has collected goes back with the rest of rank 0's carried data."""

@@ -1,7 +1,8 @@
 """Each step's scalar results and metrics, as the ledger has them.
 
 A step's results are in its commit. What its pass left in `step.metrics` is in the next commit, or
-in a checkpoint or a trial before that. Only a follower's metrics and a fork's come later.
+in a checkpoint or a trial before that. Only a follower's metrics and a fork's come later, and
+those that replace a wrong state's.
 
 A metric that only repeats the result of its name shares that name. Where the two differ, the
 name is the metric's, and the result is numbered. A table then numbers it in every row.
@@ -17,6 +18,7 @@ from samestep.core.entries import (
     Delivered,
     Entry,
     Fork,
+    Relogged,
     StateSource,
     Trial,
     View,
@@ -92,6 +94,8 @@ class RowBuilder:
         elif isinstance(entry, Fork):
             for step, new in entry.metrics.items():
                 self._metrics[step] = self._metrics.get(step, {}) | new
+        elif isinstance(entry, Relogged):
+            self._metrics[entry.step] = entry.metrics
 
 
 class _Late(NamedTuple):
@@ -115,6 +119,8 @@ class RowIndex:
             case Commit(late_metrics=late) | Checkpoint(late_metrics=late) | Fork(metrics=late):
                 if late:
                     self._late.append(_Late(index, min(late), restored_at))
+            case Relogged(step=step):
+                self._late.append(_Late(index, step, restored_at))
 
     def rows(self, steps: range, read: Callable[[int], Entry]) -> tuple[Row, ...]:
         """The rows of these committed steps. `read` gives the ledger's entry at an index."""

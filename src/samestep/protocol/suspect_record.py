@@ -22,6 +22,8 @@ from samestep.core.entries import (
 )
 from samestep.core.errors import Cause
 
+LEAST_MACHINES = 3  # With fewer, none can be outvoted.
+
 
 class SuspectRecord:
     def __init__(self) -> None:

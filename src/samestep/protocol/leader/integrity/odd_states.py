@@ -20,9 +20,9 @@ from samestep.protocol.layout import contributors, ranks_by_place
 from samestep.protocol.leader.integrity import proofs, suspects
 from samestep.protocol.leader.recovery import carried
 from samestep.protocol.leader.term import Term
+from samestep.protocol.suspect_record import LEAST_MACHINES
 from samestep.protocol.tally import Tally
 
-LEAST_MACHINES = 3
 _MOST_LAST_PLACES = 64  # Units by which a piece's floats may differ in all, in a slight change.
 _RANK_0 = "programs often treat rank 0 differently"
 _PLAIN = "faults seldom hit a value that is not in an array"

@@ -52,6 +52,8 @@ def close_step(
     tie = history.suspects.tie
     if tie and not tie.of_weights and (found := odd_states.break_tie(term, tally, is_spoilt=False)):
         return found
+    if relogged := term.delivery.relogged(tally):
+        return relogged
     if step == history.cursor and not tie:
         is_flip = tally.findings.is_flip or bool(tally.pieces and tally.pieces.is_flip)
         suspects.require_certainty(history, tally.since, is_flip=is_flip)

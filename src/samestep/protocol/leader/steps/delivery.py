@@ -3,6 +3,8 @@
 A step is *settled* once every rank that ran its pass, and is still there, has reported on it. It is
 *taken* once some callback has returned for it. Each commit records how far that has come, and rows
 are only ever sent from there. So a fault can repeat rows, but cannot skip one.
+Where a machine can be outvoted, a step is settled only once the states after its pass have been
+compared. Until then a review may replace its metrics.
 If the callback changes carried data, a restore takes that count back to its checkpoint's.
 
 Nothing is sent in a view until its machines have voted once. That shows that the program has a
@@ -11,11 +13,12 @@ callback, and that the worker which was rank 0 before is through with its rows.
 
 from collections.abc import Collection
 
-from samestep.core.entries import Commit, Delivered, Entry, Halt, View
+from samestep.core.entries import Commit, Delivered, Entry, Halt, Relogged, View
 from samestep.core.messages.agents import Heartbeat
 from samestep.core.messages.metrics import MetricRows
 from samestep.protocol.history import History
 from samestep.protocol.ports import LeaderPort
+from samestep.protocol.suspect_record import LEAST_MACHINES
 from samestep.protocol.tally import Tally
 
 BATCH_ROWS = 256
@@ -67,6 +70,15 @@ class Delivery:
             self.collects |= tally.findings.collects
             self._owing = (view.machines[0].id,) if tally.lagging else owing
 
+    def relogged(self, tally: Tally) -> Relogged | None:
+        """The entry for the pass before these votes, if its first run's metrics are in doubt."""
+        view, first = self._history.view, self._history.relog_from
+        assert view is not None
+        has_run = tally.step > view.ahead and tally.findings.names is not None
+        if first is None or tally.step <= first or not has_run:
+            return None
+        return Relogged(tally.step - 1, tally.findings.metrics)
+
     def learned(self, entry: Entry) -> None:
         """Call before the agents hear of a commit, so that its rows are there when they do."""
         if isinstance(entry, Commit | Halt):
@@ -74,7 +86,10 @@ class Delivery:
         if isinstance(entry, View | Halt):
             self._begin_view()
         elif isinstance(entry, Commit) and self._owing is not None:
-            self._settle(entry.step, self._owing)
+            history = self._history
+            may_review = history.view is not None and len(history.view.machines) >= LEAST_MACHINES
+            compared = max(history.checks.step, history.origin)
+            self._settle(entry.step, self._owing, compared if may_review else entry.step)
         elif isinstance(entry, Delivered) and self.is_pending and (view := self._history.view):
             for machine in view.machines:
                 self._port.send(machine.id, MetricRows(view.number, entry.step, ()))
@@ -87,13 +102,16 @@ class Delivery:
         if self._stopping_since is not None and now - self._stopping_since > STOP_S:
             self._settled = self.taken
         elif self._owing is not None:
-            self._settle(history.cursor, ())
+            self._settle(history.cursor, (), history.cursor)
         return Delivered(self.taken, self.collects) if self.taken > history.delivered else None
 
-    def _settle(self, step: int, owing: Collection[int]) -> None:
-        """The ledger has the votes on `step`, which tell of the passes before it."""
+    def _settle(self, step: int, owing: Collection[int], final: int) -> None:
+        """The ledger has the votes on `step`, which tell of the passes before it.
+
+        No review can replace a row below `final`.
+        """
         self._behind = {agent: self._behind.get(agent, self._reported) for agent in owing}
-        self._reported, self._settled = step, min([step, *self._behind.values()])
+        self._reported, self._settled = step, min([step, final, *self._behind.values()])
         if self.taken != self._sent_from:
             self._send()
 
