@@ -149,7 +149,8 @@ class Referee:
             case Halt():
                 self._world.events[f"Halt with {entry.code.name}"] += 1
                 self._halted(entry)
-                self.ends[history.runs.next], self._run = ExitOrder(entry.code, entry.reason), None
+                self.ends[history.runs.next] = ExitOrder(entry.code, entry.reason, entry.cause)
+                self._run = None
                 if entry.code is Exit.FINISHED:
                     self.passes.require_none_dropped()
                     self.deliveries.require_all()
