@@ -63,6 +63,7 @@ MUST_HAPPEN = {
         *("faulty machine kept out", "review passed", "first wrong step named"),
         "difference that follows the rank",
     },
+    "relogging": {"row replaced", "review passed", "metrics delivered"},
     "holders": {"Tie", "wrong piece", "wrong update", "review passed", "first wrong step named"},
     "audits": {
         *("sample", "step audited whole", "doubt: DISPUTE", "Finding", "pieces moved"),
@@ -98,6 +99,7 @@ _QUICKLY_FOUND = {
             ("stores", 0, 300),
             ("departures", 0, 150),
             ("hardware", 0, 150),
+            ("relogging", 0, 150),
             ("holders", 0, 150),
             ("forks", 0, 300),
             ("audits", 0, 150),
