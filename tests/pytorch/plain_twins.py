@@ -128,6 +128,30 @@ class CheckpointsBatchNorm(Program):
         return checkpoint(super().loss, x, use_reentrant=False)
 
 
+class EncodesAgainInBackward(Program):
+    """As a cached contrastive loss does."""
+
+    def loss(self, x):
+        with torch.no_grad():
+            codes = self.model(x)
+
+        @torch.enable_grad()
+        def encode_again(gradient):
+            for row, wanted in zip(x, gradient, strict=True):
+                self.model(row).backward(wanted)
+
+        codes.requires_grad_().register_hook(encode_again)
+        return (codes @ codes.T).logsumexp(1).mean()
+
+
+class CheckpointsASharedLayer(Program):
+    """The layer's first gradient comes in the outer backward pass."""
+
+    def loss(self, x):
+        hidden = checkpoint(self.model[2], self.model[0](x), use_reentrant=True)
+        return self.model[2:](hidden).square().mean()
+
+
 class AssignsBuffers(Program):
     """They begin as one tensor that the program also holds, and as a part of a weight."""
 

@@ -100,7 +100,10 @@ def test_an_ordinary_program_trains_as_in_bare_pytorch(tmp_path, name):
 
 PROGRAM = """
 import torch, samestep, samestep.torch
-from torch.utils.checkpoint import checkpoint
+
+def reentering(x):
+    x.register_hook(torch.enable_grad()(lambda _: model(torch.ones(1)).backward()))
+    return x
 
 model = torch.nn.Linear(1, 1)
 optimizer = torch.optim.Adam(model.parameters())
@@ -121,7 +124,7 @@ SOUND = {"state": "dict(model=model, adam=optimizer)", "loss": "model(x).mean()"
         ({"update": "step.number % 2"}, "do not add up across steps"),
         ({"update": "not optimizer.zero_grad()"}, "Remove zero_grad()"),
         ({"loss": "model(x)"}, "got shape [2, 1]"),
-        ({"loss": "checkpoint(model, model(x), use_reentrant=True).sum()"}, "use_reentrant=False"),
+        ({"loss": "model(reentering(x.clone())).sum()"}, "ran backward again"),
     ],
 )
 def test_a_mistake_in_porting_is_named(tmp_path, mistake, message):

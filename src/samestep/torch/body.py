@@ -19,10 +19,10 @@ from samestep.device import cuda
 from samestep.state.state import State
 from samestep.state.weak import Reference, weak
 from samestep.torch import reductions, sums
-from samestep.torch.buckets import Sender, plan_buckets
+from samestep.torch.buckets import Reentry, Sender, plan_buckets
 from samestep.torch.buffers import Buffers, Changes, Values
 from samestep.torch.extras import SlotExtras, StepExtras, exchange_extras
-from samestep.torch.graphs import GraphCheck, Graphless
+from samestep.torch.graphs import GraphCheck, Graphless, has_reentrant_checkpoint, nodes_of
 from samestep.torch.groupless import CollectiveCheck, refusing_sync_batch_norm
 from samestep.torch.in_vain import StepChanges
 from samestep.torch.inventory import Inventory
@@ -194,12 +194,12 @@ class _Pass:
             )
         self._graphless = max(self._graphless, graphs.judge(mean))
         loss = None if mean is None else cuda.read_later(mean.detach())
-        if mean is not None:
-            self._body.unshared.find(mean, self._inventory.names)
+        self._body.unshared.find(nodes := nodes_of(mean), self._inventory.names)
+        reentry = Reentry(is_expected=has_reentrant_checkpoint(nodes))
         sender = Sender(part, self._buckets, weight)
         shards, in_pieces = self._body.shards, set[Tensor]()
-        with shards.sending(part, weight, in_pieces) if shards else nullcontext():
-            sender.run_backward(mean)
+        with shards.sending(part, weight, in_pieces, reentry) if shards else nullcontext():
+            sender.run_backward(mean, reentry)
         self._body.unshared.add(each for each in self._without_gradients if each.grad is not None)
 
         vector = file = None

@@ -3,7 +3,8 @@
 Each slot sends its gradient times its weight.
 """
 
-from contextlib import ExitStack
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
 from functools import partial
 from typing import Any
 
@@ -93,6 +94,29 @@ def plan_buckets(parameters: Names, key_prefix: str) -> list[Bucket]:
     return buckets
 
 
+class Reentry:
+    """Tells whether a slot's backward pass starts others, in which a gradient may grow again.
+
+    A cached contrastive loss does that, and so does reentrant checkpointing.
+    """
+
+    def __init__(self, *, is_expected: bool = False) -> None:
+        self._is_seen, self._outer = is_expected, -1
+
+    @contextmanager
+    def watching(self, loss: Tensor) -> Iterator[None]:
+        def begin(_: Tensor) -> None:
+            self._outer = torch._C._current_graph_task_id()
+
+        with loss.register_hook(begin):  # type: ignore[no-untyped-call]
+            yield
+
+    def must_wait(self) -> bool:
+        """Whether the gradient that autograd has just made must be kept until the pass ends."""
+        self._is_seen |= torch._C._current_graph_task_id() != self._outer
+        return self._is_seen
+
+
 class Sender:
     """Moves one slot's gradients into shared memory, and sends each bucket once it is full."""
 
@@ -108,14 +132,21 @@ class Sender:
         self.used: set[Tensor] = set()
         self.sparse_indices: dict[Tensor, Tensor] = {}
 
-    def run_backward(self, loss: Tensor | None) -> None:
-        """Sends each gradient as soon as autograd has made it, and zeros for the others."""
+    def run_backward(self, loss: Tensor | None, reentry: Reentry) -> None:
+        """Sends each gradient as soon as autograd has finished it, and zeros for the others."""
+
+        def on_gradient(bucket: Bucket, parameter: Tensor) -> None:
+            if parameter not in self._missing[bucket]:
+                raise two_gradients()
+            if not reentry.must_wait():
+                self._take(bucket, parameter)
+
         if loss is not None and loss.requires_grad:
-            with ExitStack() as hooks:
+            with reentry.watching(loss), ExitStack() as hooks:
                 for bucket in self._missing:
                     for parameter in bucket.offsets:
                         register: Any = parameter.register_post_accumulate_grad_hook
-                        hooks.enter_context(register(partial(self._take, bucket)))
+                        hooks.enter_context(register(partial(on_gradient, bucket)))
                 torch.autograd.backward(loss)
         for bucket, missing in self._missing.items():
             for parameter in list(missing):
@@ -128,8 +159,6 @@ class Sender:
                 self._put(bucket, parameter, gradients.get(parameter))
 
     def _take(self, bucket: Bucket, parameter: Tensor) -> None:
-        if parameter not in self._missing[bucket]:
-            raise two_gradients()
         # The next layer's gradient can then reuse this warm memory.
         gradient, parameter.grad = parameter.grad, None
         self._put(bucket, parameter, gradient)
@@ -164,8 +193,9 @@ class Sender:
 
 def two_gradients() -> UsageError:
     return UsageError(
-        "a parameter got two gradients in one backward pass; "
-        "pass use_reentrant=False to torch.utils.checkpoint"
+        "a parameter's gradient had been sent when a hook or a custom Function ran backward again, "
+        "and added to it. Have the loss function itself call backward() for the part that comes "
+        "first. If that Function is for checkpointing, use torch.utils.checkpoint"
     )
 
 

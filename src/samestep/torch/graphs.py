@@ -67,6 +67,22 @@ class GraphCheck:
             self._suspect_steps += 1
 
 
+def nodes_of(loss: Tensor | None) -> list[Any]:
+    nodes: list[Any] = [] if loss is None or loss.grad_fn is None else [loss.grad_fn]
+    seen = set(nodes)
+    for node in nodes:
+        for earlier, _ in node.next_functions:
+            if earlier is not None and earlier not in seen:
+                seen.add(earlier)
+                nodes.append(earlier)
+    return nodes
+
+
+def has_reentrant_checkpoint(nodes: list[Any]) -> bool:
+    """torch's own, or a library's copy of it."""
+    return any(kind.__name__ == "CheckpointFunctionBackward" for kind in set(map(type, nodes)))
+
+
 @contextmanager
 def _hooked(save: Callable[[Tensor], Tensor]) -> Iterator[None]:
     """`torch.func` raises if it finds such hooks, so they go when it is about to look."""

@@ -23,17 +23,11 @@ class UnsharedLeaves:
         # Weak, since an input dies with its slot.
         self._leaves: dict[int, Reference] = {}
 
-    def find(self, loss: Tensor, trainable: Container[Tensor]) -> None:
-        nodes: list[Any] = [loss.grad_fn] if loss.grad_fn else []
-        seen = set(nodes)
+    def find(self, nodes: list[Any], trainable: Container[Tensor]) -> None:
         for node in nodes:
             leaf = getattr(node, "variable", None)
             if isinstance(leaf, Tensor) and leaf not in trainable:
                 self.add([leaf])
-            for earlier, _ in node.next_functions:
-                if earlier is not None and earlier not in seen:
-                    seen.add(earlier)
-                    nodes.append(earlier)
 
     def add(self, leaves: Iterable[Tensor]) -> None:
         self._leaves.update({id(leaf): weak(leaf) for leaf in leaves})

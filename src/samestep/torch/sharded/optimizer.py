@@ -18,7 +18,7 @@ from samestep.core.errors import UsageError
 from samestep.core.shards.cut import LONGEST
 from samestep.state.state import State
 from samestep.system.linux import pad_heap
-from samestep.torch.buckets import two_gradients
+from samestep.torch.buckets import Reentry, two_gradients
 from samestep.torch.outcome import PendingUpdate
 from samestep.torch.sharded import absent, parameters
 from samestep.torch.sharded.courier import LEAST_BYTES, Courier
@@ -69,7 +69,9 @@ class ShardedOptimizer:
         self._guard = absent.Guard(optimizer, names)
 
     @contextmanager
-    def sending(self, part: Part, weight: float, used: set[Tensor]) -> Iterator[None]:
+    def sending(
+        self, part: Part, weight: float, used: set[Tensor], reentry: Reentry
+    ) -> Iterator[None]:
         """Contributes and frees each gradient that the block makes, and notes it in `used`."""
 
         def take(parameter: Tensor) -> None:
@@ -87,12 +89,16 @@ class ShardedOptimizer:
                 else:
                     self._contribute(part, parameter, gradient, weight)
 
+        def on_gradient(parameter: Tensor) -> None:
+            if not reentry.must_wait():
+                take(parameter)
+
         pad_heap(_SPARE_HEAP_BYTES)
         with Courier() as courier, ExitStack() as hooks:
             for each in self.names:
                 if each.requires_grad:
                     register: Any = each.register_post_accumulate_grad_hook
-                    hooks.enter_context(register(take))
+                    hooks.enter_context(register(on_gradient))
             yield
             for each in self.names:
                 take(each)
