@@ -34,7 +34,7 @@ The installed libraries were searched for `is_initialized()`. timm and open_clip
 | Refuse it if the function names a collective | Many losses average a number for the log, and train rightly. A helper such as `get_world_size()` hides the question |
 | **Run the slot's loss again as rank 0 of torch's fake group, with two different answers from the other rank** | It costs two forward passes, once for each place that asks |
 
-The trial runs only if the program's own source names a collective. It refuses only if the answer changes the loss, its count or a buffer. The first version also tried
+The trial runs only if the program's own source names a collective. It refuses only if the answer changes the loss, its count or a buffer, or if it fails halfway and leaves a weight or a mode changed. The first version also tried
 libraries' calls, and broke off at the first. That could have left a loss function half run, for no more than a line in the log. So a library's function is now named without a trial.
 It is not refused, since its user could not take the call out, and gets what one process with accumulation gives.
 

@@ -68,6 +68,7 @@ def weights(job):
             "the layer '1' is a SyncBatchNorm",
         ),
         ({"forward": "if part.step > 1: y = y @ gathered(y).T"}, "all_gather in gathered, at"),
+        ({"forward": "model.eval(); assert ranks() == 1; model.train()"}, "left the model changed"),
         ({"forward": "y = y / summed((y > 0).sum())"}, "all_reduce in summed, at"),
         ({"forward": "model.top += summed(y.detach()[0])"}, "all_reduce in summed, at"),
         (

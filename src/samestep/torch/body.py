@@ -121,7 +121,9 @@ class _Pass:
                 with self._buffers.restored_afterwards(start), reductions.taking(tensors):
                     self._run_slot(part, tensors)
                     self._buffer_changes.after_slot(part)
-                self._body.collectives.after_slot(partial(self._try_loss, part, start))
+                self._body.collectives.after_slot(
+                    partial(self._try_loss, part, start), self._inventory
+                )
                 self._clear_gradients()
 
     def initialized_buffers(self) -> Changes | None:

@@ -26,6 +26,9 @@ from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves
 
 from samestep.core.errors import UsageError
+from samestep.state.digest import array_digest
+from samestep.state.tensors import view_of
+from samestep.state.tree import is_array
 from samestep.system.own_code import is_own
 from samestep.torch.inventory import Inventory
 from samestep.worker.start.environment import own_files
@@ -96,11 +99,11 @@ class CollectiveCheck:
         finally:
             world.default_pg = plain  # type: ignore[method-assign]
 
-    def after_slot(self, try_loss: Callable[[], object]) -> None:
+    def after_slot(self, try_loss: Callable[[], object], inventory: Inventory) -> None:
         """`try_loss` runs the loss again, leaves no trace, and returns what training would take."""
         if not self._is_due:
             return
-        self._is_due = False
+        self._is_due, before = False, _fingerprint(inventory)
         with _fake_group():
             other = _OtherRank(differs=True)
             outcome = other.answer(try_loss)
@@ -111,6 +114,11 @@ class CollectiveCheck:
                     "samestep.torch.reduce. To divide by all ranks' tokens, return (mean, tokens). "
                     "If one slot's records are enough, remove the call, or else pass slots=1"
                 )
+        if _fingerprint(inventory) != before:
+            raise UsageError(
+                "the loss function asks for torch's process group. It was tried with a fake one, "
+                "and left the model changed. A job has no such group, so remove the code for it"
+            )
 
     def _note_question(self) -> None:
         stack = tuple(_callers())
@@ -122,6 +130,12 @@ class CollectiveCheck:
         for code, line in stack[: 1 + _HELPERS]:
             if not is_own(code) and (found := _COLLECTIVE.search(" ".join(code.co_names))):
                 _say_once(_Call(found[0], code, line))
+
+
+def _fingerprint(inventory: Inventory) -> object:
+    """What a loss may change for a while, and so what a trial that fails halfway may leave."""
+    weights = [(x.requires_grad, is_array(x) and array_digest(view_of(x))) for x in inventory.names]
+    return weights, [each.training for each in inventory.modules]
 
 
 @cache
