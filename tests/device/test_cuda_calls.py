@@ -1,5 +1,7 @@
 """`device/cuda.py`, which the stand-in replaces, against mocks with the signatures of torch's."""
 
+import subprocess
+import sys
 from unittest import mock
 
 import pytest
@@ -59,3 +61,25 @@ def test_kernels_become_deterministic_when_cuda_starts_and_not_before(monkeypatc
         assert not torch.backends.cudnn.benchmark
     finally:
         torch.set_deterministic_debug_mode(0)
+
+
+LATE_START = """
+import sys, torch
+from samestep.device import cuda
+from samestep.worker.compilers import forget_history
+
+if sys.argv[1] == "before":
+    import torch._inductor.config
+forget_history()  # As each step does.
+cuda._choose_deterministic_kernels()  # As torch calls it, while CUDA is starting.
+cuda.is_started = lambda: True
+assert ("torch._inductor.config" in sys.modules) == (sys.argv[1] == "before")
+import torch._inductor.config
+assert getattr(torch._inductor.config, "deterministic", True)
+"""
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("imported", ["before", "after"])
+def test_inductor_becomes_deterministic_too_when_cuda_starts_late(imported):
+    subprocess.run([sys.executable, "-c", LATE_START, imported], check=True)

@@ -14,6 +14,7 @@ from typing import Any, Protocol
 from samestep.device import visible
 
 PLACE = "cuda"
+INDUCTORS_SETTINGS = "torch._inductor.config"
 """What torch calls this worker's device."""
 
 ALIGNMENT = 256
@@ -51,6 +52,12 @@ def make_deterministic() -> None:
             _choose_deterministic_kernels()
         else:
             _torch().cuda._lazy_call(_choose_deterministic_kernels)
+
+
+def adopt_inductor(settings: Any) -> None:
+    """Call once `INDUCTORS_SETTINGS` has been imported, which may be after CUDA's start."""
+    if is_started():
+        _stop_timing_kernels(settings)
 
 
 def seed(value: int) -> None:
@@ -136,6 +143,13 @@ def _choose_deterministic_kernels() -> None:
             torch.set_deterministic_debug_mode("error")
         # Filling each new tensor costs time, and only hides a read of memory that was never set.
         torch.utils.deterministic.fill_uninitialized_memory = False
+    _stop_timing_kernels(sys.modules.get(INDUCTORS_SETTINGS))
+
+
+def _stop_timing_kernels(settings: Any) -> None:
+    """Inductor would otherwise choose how to cut a reduction by timing it."""
+    if hasattr(settings, "deterministic"):  # An older torch has no such mode.
+        settings.deterministic = True
 
 
 @cache

@@ -14,6 +14,7 @@ from functools import cache, wraps
 from inspect import signature
 from typing import Any
 
+from samestep.device import cuda
 from samestep.system.late_imports import around_import
 from samestep.worker import jax_traces
 
@@ -40,6 +41,7 @@ def allow_deep_graphs() -> None:
 def forget_history() -> None:
     _once_imported("torch._dynamo", _take_over_dynamo)
     _once_imported("torch._inductor.select_algorithm", _take_over_inductor)
+    _once_imported(cuda.INDUCTORS_SETTINGS, cuda.adopt_inductor)
     _once_imported("jax", _take_over_jax)
     jax_traces.review()
     if (native := sys.modules.get("torch._C")) is not None:
