@@ -80,3 +80,21 @@ def test_a_program_may_train_something_else_before_it_joins(shell, script):
     (shell.folder / "both.py").write_text(f"{TRAINS}{JOINS}main()")
     run(shell, script, code=0)
     assert (shell.folder / "trained").exists()
+
+
+MESH = """
+import torch, torch.distributed as dist, samestep
+from torch.distributed.tensor.parallel import ColwiseParallel, parallelize_module
+{start}
+mesh = dist.init_device_mesh("cpu", (1,))
+state = dict(model=parallelize_module(torch.nn.Linear(2, 2), mesh, ColwiseParallel()))
+samestep.join(samestep.Manifest.from_counts([4]), seed=0, global_batch=2, state=state)
+"""
+
+
+@pytest.mark.parametrize(
+    "start", ["", "dist.init_process_group('gloo', store=dist.HashStore(), rank=0, world_size=1)"]
+)
+def test_a_model_that_is_cut_over_a_mesh_is_told_what_to_use(shell, start):
+    job = run(shell, MESH.format(start=start), code=2)
+    assert "pass shard=True to" in " ".join(job.err.split())

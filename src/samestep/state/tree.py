@@ -20,6 +20,7 @@ from numpy.typing import NDArray
 
 from samestep.core.errors import UsageError
 from samestep.core.reduce.arithmetic import NANS_SCANNED
+from samestep.core.remedies import WHOLE_MODELS
 from samestep.device.arrays import copy_of, on_device
 from samestep.state import generators, safetensors_file
 from samestep.state.jax import values as jax
@@ -291,6 +292,8 @@ class Flattener:
             return ["setting", text_of(value)]
         if kind not in CONTAINERS and jax.is_node(value):
             return self._flatten_jax_node(value, name)
+        if kind.__module__ == "torch.distributed.device_mesh":
+            raise UsageError(f"state {name!r} is a {kind.__name__}. {WHOLE_MODELS}")
         raise UsageError(
             f"state {name!r} is a {class_name(kind)}, which cannot be saved; "
             "use arrays, tensors, plain values, or an object with state_dict and load_state_dict"

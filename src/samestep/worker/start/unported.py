@@ -15,6 +15,7 @@ from types import CodeType
 from typing import Any
 
 from samestep.core.errors import UsageError
+from samestep.core.remedies import WHOLE_MODELS
 from samestep.system.own_code import is_own
 from samestep.worker.start.patches import Patches
 
@@ -91,14 +92,13 @@ class Unported:
 
 def explained(error: BaseException) -> BaseException:
     """The error, or one with advice if a library could not find the settings of torchrun."""
-    frames = traceback.walk_tb(error.__traceback__)
+    modules = {x.f_globals.get("__name__") for x, _ in traceback.walk_tb(error.__traceback__)}
     words = "".join(traceback.format_exception_only(error))
-    in_torch = any(x.f_globals.get("__name__") == "torch.distributed.rendezvous" for x, _ in frames)
+    in_torch = "torch.distributed.rendezvous" in modules
     if isinstance(error, UsageError) or not (in_torch or _TORCHRUNS.search(words)):
         return error
-    advice = UsageError(
-        f"the program starts torch.distributed, and that failed: {error}. {_ADVICE}"
-    )
+    remedy = WHOLE_MODELS if "torch.distributed.device_mesh" in modules else _ADVICE
+    advice = UsageError(f"the program starts torch.distributed, and that failed: {error}. {remedy}")
     return advice.with_traceback(error.__traceback__)
 
 
