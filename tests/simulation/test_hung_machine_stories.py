@@ -172,8 +172,41 @@ def test_a_newcomer_still_gets_the_time_for_a_first_step_that_is_idle_for_long(m
     assert not job.turned_away and new.machine in job.referee.history.view.machines
 
 
+def fail_passes(monkeypatch, is_struck):
+    end = Worker._end_pass
+
+    def faulty(worker, fresh):
+        worker.fails_in_pass |= worker.step == 9 and is_struck(worker)
+        end(worker, fresh)
+
+    monkeypatch.setattr(Worker, "_end_pass", faulty)
+
+
 def first_machine(job):
     return next(each for each in job.agents() if each.member.context.place == 0)
+
+
+@pytest.mark.parametrize("workers", [1, 2])
+@pytest.mark.parametrize("least", [2, 3])
+def test_a_pass_that_fails_on_one_machine_of_a_pool_runs_on_another(monkeypatch, workers, least):
+    job = Unattended([workers] * (least + 1), machines=3, min_machines=least, pool=True)
+    odd = first_machine(job)
+    fail_passes(monkeypatch, lambda worker: worker.agent is odd and worker._rank == 0)
+    comes_to(job, 20)
+    assert [*job.turned_away] == [odd] and (0, 8) in job.referee.passes.ended
+
+
+@pytest.mark.parametrize(
+    ("machines", "ranks", "lost"),
+    [(5, [0], 1), (5, range(5), 0), (2, [0], 0)],
+    ids=["a second machine repeats it", "all fail", "none can be spared"],
+)
+def test_a_pass_that_fails_on_any_machine_fails_a_pool(monkeypatch, machines, ranks, lost):
+    job = Unattended([1] * machines, machines=5, min_machines=2, pool=True)
+    fail_passes(monkeypatch, lambda worker: worker._rank in ranks)
+    with pytest.raises(Violation, match=r"the job failed: rank . exited with code 1 .* step 8"):
+        job.world.run(300)
+    assert len(job.turned_away) == lost and job.referee.history.cursor == 9
 
 
 @pytest.mark.parametrize("workers", [1, 2])

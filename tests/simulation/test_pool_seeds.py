@@ -66,3 +66,8 @@ def test_no_body_is_kept_that_has_used_an_odd_machines_results():
     with bug, pytest.raises(Violation):
         for seed in range(4):
             an_odd_spare_is_followed_by_a_sound_one(seed)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_pool_goes_on_without_a_machine_whose_program_no_longer_starts(seed):
+    lasting.simulate(World(seed), ["fails to start"])

@@ -47,6 +47,7 @@ class Cause(StrEnum):
     OTHER = auto()
     FINISHED = auto()  # There is no more to say than that.
     KILLS = auto()  # A worker keeps being killed, as when memory runs out.
+    AFTER_STEPS = auto()  # The program fails where no step runs again: a callback, or at its end.
     STATES_DIFFER = auto()  # Two ranks' states do, or two copies of a piece.
     OTHER_STATE = auto()  # A replay has rebuilt another state than the job had.
     UNRECORDED = auto()  # Nothing can vouch for the state that a changed program rebuilds.

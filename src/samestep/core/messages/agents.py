@@ -347,6 +347,7 @@ class LoopProgress(Record, frozen=True):
     # As in `Vote`, but by local rank, and of the workers that have the state that it `holds`.
     admitted_at: dict[int, int] = field(default_factory=dict)
     needs_own_slots: bool = False  # The step function has failed when it had a survivor's too.
+    has_crashed: bool = False  # The program has failed here since the last commit.
     began_first: bool = False  # Its first worker was started as rank 0.
 
 
@@ -367,6 +368,7 @@ class Process(Record, frozen=True):
     disk_trouble: str = ""  # Why the heartbeat's `files` may lack a sound checkpoint.
     crew: int = 0  # How many agents its launchers start in all, if a launcher started it.
     disk_hangs: bool = False  # A read of a checkpoint stands still, for now.
+    save_still_s: float = 0.0  # How long the writing of one has.
 
 
 class Enrolled(Record, frozen=True):

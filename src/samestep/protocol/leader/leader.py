@@ -124,6 +124,7 @@ class Leader:
                 return
         except MustHalt as halt:
             return self.request_halt(halt.exit_order)
+        heartbeat = self.newcomers.excused(heartbeat)
         view = self._history.view if heartbeat.view != term.directive.view else None
         if term.roster.is_deaf(heartbeat, (term.directive.term, term.directive.serial)):
             return self._port.send(agent, HeartbeatReply(term.directive, view))

@@ -243,6 +243,7 @@ class Heartbeats:
             since=min((x.since for x in workers if x.trust and x.since is not None), default=None),
             admitted_at=local_workers.admitted_at,
             needs_own_slots=local_workers.needs_own_slots,
+            has_crashed=local_workers.has_crashed,
             began_first=any(each.started_as == 0 for each in workers[:1]),
         )
 

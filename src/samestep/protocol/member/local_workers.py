@@ -65,6 +65,10 @@ class LocalWorkers:
         return any(worker.step is not None for worker in self.all)
 
     @property
+    def has_crashed(self) -> bool:
+        return any(count and not killed for (_, _, killed), count in self._deaths.items())
+
+    @property
     def joining(self) -> bool:
         """Whether there are new workers, and all of them wait for the state."""
         new = [worker for worker in self.all if worker.step is None]
@@ -211,9 +215,13 @@ class LocalWorkers:
             has_failed_before = self._deaths[worker.step, worker.local_rank, False] > 0
             self.needs_own_slots |= has_failed_before or words.code is not None
             words = Crashing("")  # That is no reason to halt.
+        is_after_steps = worker.in_callback or worker.left or worker.finished
+        cause = Cause.AFTER_STEPS if is_after_steps else Cause.OTHER
         worker.exit()
+        # A replacement alone would skip the pass that failed, and the job would seem to succeed.
+        self.rewind |= worker.failed or (worker.in_pass and not killed)
         if words.code is not None:
-            raise MustHalt(words.code, f"rank {worker.rank}, {where}: {words.detail}")
+            raise MustHalt(words.code, f"rank {worker.rank}, {where}: {words.detail}", cause)
         deaths, step = self._deaths, worker.step
         if worker.in_callback:
             deaths, step = self._callback_deaths, worker.delivering
@@ -222,13 +230,11 @@ class LocalWorkers:
         if count >= (MAX_KILLS if killed else MAX_CRASHES):
             hint = "The machine may have too little memory." if killed else words.detail
             reason = f"{story}, {count} times.\n{hint}".strip()
-            cause = Cause.KILLS if killed else Cause.OTHER
+            cause = Cause.KILLS if killed else cause
             raise MustHalt(Exit.FAILED, with_traceback(reason, words.traceback), cause)
         if worker.last_words and run and not (run.slots or worker.in_pass or worker.in_callback):
             # A machine that contributes may leave a worker out too. One failure may be chance.
             self.needs_parts |= count > 1 and run.assignment.shared is not None
-        # A replacement alone would skip the pass that failed, and the job would seem to succeed.
-        self.rewind |= worker.failed or (worker.in_pass and not killed)
         self.replace(worker, show_stack=show_stack)
         return story
 
@@ -240,6 +246,7 @@ class LocalWorkers:
         self._deaths[worker.step, worker.local_rank, False] += worker.in_pass
         count = self._deaths[worker.step, worker.local_rank, False]
         if worker.in_pass and count >= MAX_CRASHES:
+            self.rewind = True
             raise MustHalt(
                 Exit.FAILED,
                 f"rank {worker.rank} did not end the pass of step {(worker.step or 0) - 1} in "

@@ -13,15 +13,17 @@ or in a pool whose run has committed a step. Otherwise the agents are starting o
 
 Where slots do not move, a program's results may depend on its rank, so a trial settles the proof.
 So it does if the body failed on the proof's slots, or the same host and folder have served before.
-An older machine is turned away if it hangs in a pool. So it is if its workers keep being killed
-while another is sound, in a pool or a job that can do without it. If a second machine then fails in
-that step, the program is at fault.
+An older machine is turned away if it hangs in a pool, or if its program fails in a pool that can do
+without it. So it is if its workers keep being killed while another is sound, in a pool or a job
+that can do without it. If a second machine fails in that step, the program is at fault.
 No entry of the ledger records any of this. To the job, such a machine is simply lost.
 """
 
 from collections import deque
 from collections.abc import Callable, Iterable
 from typing import TypeVar
+
+from msgspec.structs import replace
 
 from samestep.core.entries import Finding, Machine, Start, Wrong
 from samestep.core.errors import TURNED_AWAY, Cause, Exit, without_traceback
@@ -67,7 +69,8 @@ class Newcomers:
         self._passed: dict[int, Start] = {}  # Each is compared once.
         self._late_code = 0, dict[str, int]()  # An elder, and what it imported after `join`.
         self._spoilers: set[int] = set()
-        self._killing_step: int | None = None  # The last in which an older machine was turned away.
+        self._first_failure = -1, 0  # The last step in which an older machine failed, and which.
+        self._parting: dict[int, str] = {}  # Why each is to go, once a view has gone back for it.
 
     def admits(self, heartbeat: Heartbeat) -> bool:
         """Answers one that it turns away."""
@@ -79,12 +82,28 @@ class Newcomers:
         elif not heartbeat.is_newcomer:
             _remember(self._sound_homes, machine.home, None)
             self._facts.update(start.environment.items() if start else ())
-            if why := self._lack_of_memory(heartbeat):
-                self._killing_step = self._history.cursor
-                self.turn_away(machine, why)
+            self._judge_failure(heartbeat)
         elif why := self._objection(heartbeat):
             self.turn_away(machine, why)
         return machine.id not in self._orders
+
+    def excused(self, heartbeat: Heartbeat) -> Heartbeat:
+        """The failure of a machine that is about to be turned away ends only the view."""
+        if why := self._parting.get(heartbeat.machine.id):
+            return replace(heartbeat, failure=None, trouble=why)
+        return heartbeat
+
+    def _judge_failure(self, heartbeat: Heartbeat) -> None:
+        """A pass that has failed must run again, so its machine first tells the roll call that."""
+        agent = heartbeat.machine.id
+        is_member, parted = agent in self._term.members, self._parting.pop(agent, "")
+        if why := parted if parted and not is_member else self._own_failure(heartbeat):
+            self._first_failure = self._history.cursor, agent
+            if is_member and heartbeat.loop.rewind:
+                self._parting[agent] = why
+                self._roster.unstarted.add(agent)
+            else:
+                self.turn_away(heartbeat.machine, why)
 
     def keep_out(self) -> None:
         """Call when the ledger has a new finding. See `suspects`."""
@@ -203,7 +222,7 @@ class Newcomers:
             self._passed = {x: self._passed[x] for x in live} | {heartbeat.machine.id: start}
         # Without elders, only a step that has been run before is known to be possible.
         is_possible = elders or not (start and heartbeat.step >= history.cursor)
-        is_possible = is_possible and not (start and self._killing_step == history.cursor)
+        is_possible = is_possible and not (start and self._first_failure[0] == history.cursor)
         if failure and failure.code in (Exit.FAILED, Exit.USAGE) and is_possible:
             return _one_line(failure)
         if is_over:
@@ -233,15 +252,25 @@ class Newcomers:
         self._roster.hung_again.add(agent)
         return ""
 
-    def _lack_of_memory(self, heartbeat: Heartbeat) -> str:
-        failure = heartbeat.failure
-        if not (failure and failure.cause is Cause.KILLS):
+    def _own_failure(self, heartbeat: Heartbeat) -> str:
+        """A failure belongs to its machine, until a second one repeats it in that step."""
+        failure, agent, is_pool = heartbeat.failure, heartbeat.machine.id, self._roster.policy.pool
+        if not failure or failure.code is not Exit.FAILED or failure.cause is Cause.AFTER_STEPS:
             return ""
-        if not (self._roster.policy.pool or has_enough_without(self._term, {heartbeat.machine.id})):
+        cursor, first = self._first_failure
+        others = [each for each in self._elders if each.machine.id != agent and not each.failure]
+        if not others or (cursor == self._history.cursor and first != agent):
             return ""
-        others = (each for each in self._elders if each.machine != heartbeat.machine)
-        is_alone = self._killing_step != self._history.cursor and any(not x.failure for x in others)
-        return _one_line(failure) if is_alone else ""
+        if failure.cause is Cause.KILLS:
+            is_own = is_pool or has_enough_without(self._term, {agent})
+        else:
+            is_repeated = any(
+                each.loop.has_crashed or each.failure
+                for each in self._term.member_heartbeats
+                if each.machine.id != agent and not each.is_newcomer
+            )
+            is_own = is_pool and not is_repeated and has_enough_without(self._term, {agent})
+        return _one_line(failure) if is_own else ""
 
     def _difference(self, start: Start, programs: Iterable[Start]) -> str:
         for job in programs:
