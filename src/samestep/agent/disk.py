@@ -76,6 +76,7 @@ class BackgroundDisk:
         self._queued: list[SaveOrder] = []
         self._unput: dict[tuple[int, object], list[Bytes]] = {}  # The calls of `put` that wait.
         self._writer, self._saving_bytes = ShareWriter(), 0
+        self._open_writes, self._moved, self._moved_at = 0, 0, 0.0
         self._reads: dict[tuple[int, int], BlockReads] = {}
         self._loose: set[int] = set()
         self._programs: set[int] = set()  # The editions that it has kept, or is about to.
@@ -98,6 +99,15 @@ class BackgroundDisk:
     @property
     def hangs(self) -> bool:
         return self._shelf.hangs
+
+    @property
+    def save_still_s(self) -> float:
+        """For how long a checkpoint has waited to be written, with no byte seen to move."""
+        if not self._open_writes:
+            return 0.0
+        if (moved := self.bytes_moved()) != self._moved:
+            self._moved, self._moved_at = moved, self._loop.time()
+        return max(self._loop.time() - self._moved_at - self.upload_s, 0.0)
 
     async def open(self) -> None:
         """Returns once the files are listed, or soon if their disk hangs."""
@@ -258,11 +268,13 @@ class BackgroundDisk:
 
         def ended(saved: Saved | None) -> None:
             hung.cancel()
+            self._open_writes -= 1
             if saved is not None:
                 then(saved)
                 if self._sweeps and (saved.digest or saved.error):
                     self._do(self._find_loose, lambda _: None)
 
+        self._open_writes, self._moved_at = self._open_writes + 1, self._loop.time()
         limit_s = write_limit_s(self._saving_bytes)
         silence = f"{self._shared or self._own} has not answered for {limit_s:,.0f} s"
         hung = self._loop.call_later(limit_s, then, Saved(view, step, 0, silence))

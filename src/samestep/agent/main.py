@@ -278,5 +278,6 @@ class Agent:
             worker_pids=self.workers.pids,
             disk_trouble=self.disk.trouble,
             disk_hangs=self.disk.hangs,
+            save_still_s=self.disk.save_still_s,
         )
         return replace(heartbeat, process=process)

@@ -44,8 +44,11 @@ def vote_heads(view: View) -> tuple[Machine, ...]:
     return view.machines[:: len(vote_team(0, len(view.machines)))]
 
 
-def checkpoint_writers(view: View) -> tuple[Machine, ...]:
-    return checkpoint_sharers(view)[:CHECKPOINT_COPIES]
+def checkpoint_writers(view: View, skipped: int) -> tuple[Machine, ...]:
+    """See `SavePlan.skipped`."""
+    sharers = checkpoint_sharers(view)
+    first = skipped % len(sharers) if len(sharers) > CHECKPOINT_COPIES else 0
+    return (sharers[first:] + sharers[:first])[:CHECKPOINT_COPIES]
 
 
 def checkpoint_sharers(view: View) -> tuple[Machine, ...]:

@@ -10,6 +10,7 @@ class SavePlan(Record, frozen=True):
     split: bool = False  # Machines that have the shared folder each write a share.
     base: tuple[int, int] | None = None  # An earlier checkpoint, whose blocks will stay.
     edition: int = 0  # In a replay, it puts the files' names beyond any earlier order to delete.
+    skipped: int = 0  # So many machines have had their turn as writers, and have failed.
 
 
 class Share(Record, frozen=True):

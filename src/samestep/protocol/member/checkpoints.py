@@ -60,9 +60,10 @@ class CheckpointWriter:
         context, port, me = self._context, self._context.port, self._context.me
         if (view.number, step) == (self._latest.view, self._latest.step):
             return None
-        following, plan = context.directive.following, context.directive.plan
-        working = among_contributors(view, following)
-        share, is_writer = self._share(working, split=plan.split), me in checkpoint_writers(working)
+        directive = context.directive
+        working, plan = among_contributors(view, directive.following), directive.plan
+        share = self._share(working, split=plan.split)
+        is_writer = me in checkpoint_writers(working, plan.skipped)
         request = _Request(view.number, step, share or ALL, plan, is_writer)
         self._latest, self._latest_at = request, port.now()
         if is_writer and not step:  # Nothing is carried yet, and a fresh state is compared with it.
@@ -78,7 +79,7 @@ class CheckpointWriter:
             request.gathered = gathered
             self._write(request)
 
-        return Gathering(port, context.swarm, me, view, following, step, take) if step else None
+        return Gathering(port, context.swarm, me, view, directive, step, take) if step else None
 
     @property
     def holds_vote(self) -> bool:
@@ -103,7 +104,8 @@ class CheckpointWriter:
     def _share(self, view: View, *, split: bool) -> tuple[int, int] | None:
         me = self._context.me
         if not (split and self._context.port.disk.is_shared):
-            return ALL if me in checkpoint_writers(view) else None
+            writers = checkpoint_writers(view, self._context.directive.plan.skipped)
+            return ALL if me in writers else None
         sharers = checkpoint_sharers(view)
         return (sharers.index(me), len(sharers)) if me in sharers else None
 

@@ -7,13 +7,14 @@ All of this belongs to one attempt. A writer does not vote until it has every bl
 cannot pass meanwhile, and a fault makes the next view begin again.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from functools import partial
 
 import numpy as np
 
 from samestep.core.carried import NOTHING_SINCE
 from samestep.core.entries import Machine, View
+from samestep.core.messages.agents import Directive
 from samestep.core.messages.blocks import Label
 from samestep.core.messages.gathering import BlobId, BlobOffer
 from samestep.core.messages.workers import GiveCarried
@@ -35,12 +36,13 @@ class Gathering:
         swarm: Swarm,
         me: Machine,
         view: View,
-        following: Sequence[int],
+        directive: Directive,
         step: int,
         then: Callable[[Gathered], None],
     ) -> None:
-        working = among_contributors(view, following)
-        self._writers, self._machines = checkpoint_writers(working), working.machines
+        working = among_contributors(view, directive.following)
+        self._writers = checkpoint_writers(working, directive.plan.skipped)
+        self._machines = working.machines
         self.is_awaited = me in self._writers
         self._port, self._swarm, self._me, self._then = port, swarm, me, then
         self._attempt, self._world_size = (view.number, step), view.world_size

@@ -35,6 +35,7 @@ from samestep.protocol.leader.checkpoints.shares import Joining, different_files
 from samestep.protocol.retention import File
 
 _LAST_HOPE_DEADLINES = 10  # For a silent writer, once the others have failed.
+_STILL_DEADLINES = 2  # For writers that all move no byte, if there are others to try.
 _RETRY_S = 60.0  # From one try to the next, while they fail.
 # A job that saves sooner does so at most this many times as often, and for this share of its time.
 _SOONER, _SAVING_SHARE = 20, 0.02
@@ -62,6 +63,7 @@ class CheckpointSchedule:
         self._listed_at: dict[int, dict[File, int]] = {}
         self._answered_at: dict[bool, float] = {}  # When the first copy was synced, or failed.
         self._lapses = 0  # Checkpoints that were given up while a writer was still at work.
+        self._skipped = self._silences = 0  # See `SavePlan`. And the tries that no writer answered.
         self.plan, self.joining = SavePlan(), Joining(0.0)
         self._setback = ""
         self._setbacks = self._unsplit = 0  # Split tries that failed in a row, and tries to pause.
@@ -95,7 +97,8 @@ class CheckpointSchedule:
         history, kept = self._history, self._history.retention.kept
         edition = history.length if 0 < step < history.cursor else 0
         base = max(((at, each.digest) for at, each in kept.items() if at < step), default=None)
-        self.plan, self.joining = SavePlan(not self._unsplit, base, edition), Joining(date)
+        self.plan = SavePlan(not self._unsplit, base, edition, self._skipped)
+        self.joining = Joining(date)
 
     def insist(
         self,
@@ -217,7 +220,7 @@ class CheckpointSchedule:
         }
         self.joining.hear(reports, date)
         able = able if self.joining.has_begun else members
-        writers = [each for each in checkpoint_writers(asked) if each.id in able]
+        writers = [each for each in checkpoint_writers(asked, self.plan.skipped) if each.id in able]
         writers.sort(key=lambda each: each.id not in members)
         answers = [x for each in writers if (x := reports.get(each.id)) and not x.share]
         digests = {answer.digest for answer in answers if not answer.error}
@@ -227,6 +230,8 @@ class CheckpointSchedule:
                 self._judge_split(reports, sharers, policy, date)
             return None
         if len(answers) < len(writers) and not self.joining.has_begun:
+            if not answers and len(writers) < len(sharers):
+                self._judge_silence([heartbeats.get(each.id) for each in writers], policy)
             if not answers or not self._others_are_late(policy, date, synced=bool(digests)):
                 return None
             self._lapses += not digests
@@ -245,7 +250,7 @@ class CheckpointSchedule:
             )
         if answers and not digests:
             self._failing_since = self._failing_since or self._tried_at
-            self.trouble = answers[0].error
+            self.trouble, self._skipped = answers[0].error, self.plan.skipped + len(writers)
             if abs(date - self._failing_since) >= unsaved.UNSAVED_S and not is_patient:
                 raise unsaved.cannot_save("a checkpoint", answers[0].error)
         if not digests:
@@ -280,6 +285,21 @@ class CheckpointSchedule:
             self.joining.has_failed = True
             if not self.essential:  # Otherwise the step must stay open until the view has ended.
                 self.step, self._tried_at = None, -inf
+
+    def _judge_silence(self, writers: list[Heartbeat | None], policy: Policy) -> None:
+        """If no writer's disk moves a byte, the next machines get their turn, and twice as long."""
+        limit_s = _STILL_DEADLINES * 2**self._silences * policy.deadline_s
+        heard = [each for each in writers if each]
+        is_still = bool(heard) and all(each.process.save_still_s >= limit_s for each in heard)
+        if not is_still or self._skipped != self.plan.skipped:
+            return
+        names = ", ".join(each.machine.address for each in heard)
+        self.trouble = f"the disks of {names} have written nothing for {limit_s:g} s"
+        self._setback = f"the checkpoint of step {self.step} was not saved: {self.trouble}"
+        self._skipped, self._silences = self._skipped + len(writers), self._silences + 1
+        self._failing_since = self._failing_since or self._tried_at
+        if not self.essential:  # Otherwise the step must stay open until the view has ended.
+            self.step, self._tried_at = None, -inf
 
     def _others_are_late(self, policy: Policy, date: float, *, synced: bool) -> bool:
         """A disk that hangs must not hold up the job, but the last hope may be merely slow."""

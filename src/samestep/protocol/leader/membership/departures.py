@@ -12,6 +12,7 @@ After that save a pool waits for machines, a job with enough spares goes on, and
 A pool calls the save off once it is needless, since it would otherwise wait out any outage.
 A machine that has left the view stays while another is fetching from it, until a checkpoint in
 which it has a share is written, and until others have the checkpoints that it keeps. See `copies`.
+Past its notice it stays only as a source, while bytes move, since it may have the last copy.
 
 No entry of the ledger records a notice. A machine that goes too soon is an ordinary fault.
 """
@@ -136,16 +137,18 @@ def release(term: Term, step: int, *, is_short: bool = False) -> None:
         if agent in term.members and not (is_short and agent in term.saved_for):
             continue
         heartbeat = roster.heartbeats[agent]
-        if not is_short and _is_source(term, heartbeat, step):
+        is_source = not is_short and _is_source(term, heartbeat, step)
+        if is_source and _is_moving(term):
             continue
         is_unshared = agent in term.members and term.port.entries_everywhere() < term.saved_entries
         has_time = roster.notices[agent] > term.port.now()
         is_saving = not is_short and term.checkpoint_schedule.has_share(heartbeat.machine)
-        if has_time and (is_unshared or is_saving or agent in awaited):
+        if has_time and (is_source or is_unshared or is_saving or agent in awaited):
             continue
         term.copies.see_off(agent, others_may_come=True)
         term.port.send(agent, ExitOrder(Exit.STOPPED, DEPARTURE, Cause.DEPARTURE))
-        term.released.add(agent)
+        if not is_source:  # Otherwise the view ends, as for any source that is lost.
+            term.released.add(agent)
         roster.forget(agent)
 
 
@@ -210,6 +213,12 @@ def _is_source(term: Term, heartbeat: Heartbeat, step: int) -> bool:
         return True
     given = heartbeat.pieces if view.shards and heartbeat.step == view.start else ()
     return bool(given) and not _have_arrived(term, view, given)
+
+
+def _is_moving(term: Term) -> bool:
+    """Whether some member has just begun this view, or has got something within a time-out."""
+    view, limit_s = term.directive.view, term.roster.policy.machine_timeout_s
+    return any(x.view != view or x.activity.quiet_s < limit_s for x in term.member_heartbeats)
 
 
 def _have_arrived(term: Term, view: View, pieces: tuple[int, ...]) -> bool:

@@ -36,6 +36,7 @@ from samestep.protocol.leader.recovery.plan import (
     no_way_back,
     plan_recovery,
 )
+from samestep.protocol.leader.recovery.silent_disks import SilentDisks
 from samestep.protocol.leader.term import Term
 
 # The job tries to go without the only checkpoints once links have failed for this many time-outs.
@@ -82,6 +83,7 @@ class RollCall:
         self._complete_at: float | None = None
         self._links_counted = False
         self._leavers, self._keeper_wait = Leavers(self._began_at), KeeperWait(term)
+        self._silent_disks = SilentDisks(term)
         term.checkpoint_schedule.cancel()
         term.roster.step_s = cover.lateness.usual_s
         waiting = replace(term.directive, action=Action.WAIT, save=False, inquire=False)
@@ -134,6 +136,7 @@ class RollCall:
             roster.going = set()
         if self._term.stop_requested and (view := self._stop_without_unstarted()):
             return view
+        self._silent_disks.review()
         roster.unstarted |= unstarted.to_leave_out(self._term, self._answers)
         machines = roster.choose_machines(old, wanted, resize=resize)
         self.is_short = isinstance(machines, str)
@@ -158,6 +161,7 @@ class RollCall:
         if recovery is None and (recovery := self._plan(machines, patient=patient)):
             recovery = survivor.with_replay(self._term, machines, recovery)
         if recovery is None:
+            self._silent_disks.note_wait()
             self._wait_for("a machine that holds a checkpoint")
             return None
         carried.check_fork(self._history, roster.policy)
