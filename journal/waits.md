@@ -13,6 +13,7 @@ The leader works out its reasons at every tick, and a new leader begins its cloc
 | Enough machines | None, by design | A stop ends it |
 | A machine for a rank's own data | In a pool, [100 s to an hour by default](bugs/pool-waits-for-a-keeper.md). Otherwise none | Exit 2 |
 | A machine with a checkpoint | A time-out since the last new caller | An older checkpoint, or step 0 |
+| A machine that cannot list its checkpoints, while none is known | Ten time-outs | [It is left out](bugs/silent-disk-holds-a-recovery.md), if it can be spared |
 | A spare to check a suspect | The same | A halt |
 | A leaver's pass | Three deadlines | The pass is named as lost |
 | A pass before a swap | About a step | The swap is put off |
@@ -20,15 +21,17 @@ The leader works out its reasons at every tick, and a new leader begins its cloc
 | Checkpoints behind such a link | Ten time-outs | It tries without them |
 | Workers that have yet to call `join` | Two deadlines, or 30 at a run's start | A spare, or a smaller job |
 | A late rank | A deadline, which doubles | A retry, a new worker, and then [another machine](bugs/hung-newcomer-stalls-pool.md). A pool [takes that sooner](bugs/relapsing-machine-slows-a-pool.md) |
-| Ranks that are all silent | 30 deadlines with no work, or 300 | New workers, with twice the time |
+| Ranks that are all silent | 30 deadlines with no work, or 300 | New workers, with twice the time, and [after the third exit 1](bugs/ranks-that-all-hang-never-halt.md) |
 | Ranks that all wait | Two time-outs, which double | A retry, or exit 3 |
 | `job.unhurried()`, and the code after the loop | None, by design, unless the rank is paused | |
 | An evaluation's task | Until it is overdue | Another worker |
 | A checkpoint's read | One deadline, or two with no byte | Another copy, or an older checkpoint |
+| A checkpoint's first writer | Two deadlines with no byte, which double | [The next three machines](bugs/checkpoint-waits-for-three-hung-writers.md) |
 | A checkpoint's further writers | A deadline past the first, or ten if that failed | It counts without them, or is tried again |
 | A follower's passes, before a periodic checkpoint | A deadline | It is recalled |
 | A pool's save for a notice | A deadline | It is dropped, if the pool can go on |
 | A leaver's share and copies | Its notice | It goes |
+| A leaver that is a view's source | Its notice, and then a time-out with no byte | [It goes](bugs/source-outstays-its-notice.md), and the view ends |
 | The shared history | 30 s, which double | In a pool, [another leader](bugs/leaders-bad-mount-keeps-pool-from-ending.md) |
 | The store, for a pool's essential checkpoint | None, by design | It is tried again, until a stop |
 
@@ -60,8 +63,4 @@ The leader works out its reasons at every tick, and a new leader begins its cloc
 
 None of these was tried on real processes.
 
-- Ranks that all hang for good are replaced for ever, each time with twice the time. The job never halts.
-- `departures.release` keeps a leaver past its notice while it is a view's source. Only that step's deadlines end this.
-- `CheckpointSchedule.review` has no clock of its own before a first writer answers.
 - `BackgroundDisk._make_claims` holds its thread until the run's token has been read.
-- `plan_recovery` waits without limit while no checkpoint is known, and a member cannot tell what its disk holds.
