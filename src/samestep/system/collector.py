@@ -9,8 +9,8 @@ from contextlib import contextmanager
 def lasting() -> Iterator[None]:
     """For code whose objects last as long as the process. They are frozen when it ends.
 
-    Collections take a fifth of an import's time, and find almost nothing. In a fork, the first
-    would also write to every object, and so copy its page. See journal/quick-start.md.
+    Collections take a fifth of PyTorch's import, and find almost nothing. In a fork, the first
+    would also write to every object, and so copy its page. See journal/ci-side-by-side.md.
     """
     collects = gc.isenabled()
     gc.disable()
