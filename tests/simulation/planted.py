@@ -176,7 +176,11 @@ METRICS_BUGS = {
         "(entry.step + 1, self",
     ),
     "a follower is not awaited": (Delivery._settle, "for agent in owing", "for agent in ()"),
-    "the end does not wait": (Delivery.close, "_settle(history.cursor, ())", "_owing = None"),
+    "the end does not wait": (
+        Delivery.close,
+        "_settle(history.cursor, (), history.cursor)",
+        "_owing = None",
+    ),
 }
 
 SURVIVOR_BUGS = {
