@@ -2,7 +2,7 @@
 
 ## The problem
 
-A state of over 1 MiB is recorded every 2 to 64 steps. `--until`, `fork` and `replay` rebuild one in
+A state of over 1 MiB is recorded every 2 to 64 steps. `--until`, `fork` and `replay` rebuilt one in
 between, and took it on the strength of the steps' results. An average feeds no result, so an edit of it
 went through. A requested stop knew of this, and saved nothing at all.
 
@@ -35,7 +35,32 @@ The simulator runs some finished jobs again with `--until`, under faults, and ha
 of the last update before that step. With d97963f's source, one of the first 600 `job` seeds saves a
 state that the job never had.
 
+## A digest in every commit
+
+All of the above left a gap. An edit, a variable or a file can change a value at the wanted step that feeds no result, and that is overwritten
+before the next recorded state, or has none after it. [Forks exited 0 with such states](bugs/fork-after-the-last-state-is-unchecked.md).
+Only a digest of that very state can show it. So either every commit gets one, or `fork` refuses. We set the price that a digest may have at 2% of a step.
+
+`experiments/digest_in_shares.patch` has each worker hash only its share of the state's bytes, at each step that has no check. It sends the digest nowhere, so these are the
+least that it could cost. There were four workers on four cores of a busy host, in runs that alternated with and without the patch.
+
+| Job | Rank 0's CPU time for it, each step | The step's p50, without | With | Share |
+| --- | --- | --- | --- | --- |
+| `main_job.py --state`, 64 MiB | 1.01, 1.51, 1.45, 1.12 ms | 40.3, 31.3, 38.1, 44.1 ms | 41.3, 48.0, 36.0, 37.5 ms | 2.5 to 4.8% |
+| The same, 4 KiB | None, since that state is in every commit already | 15.5, 13.7, 14.4 ms | 19.0, 11.7, 11.9 ms | 0 |
+| `experiments/small_torch_step.py`, 0.8 million weights with AdamW | 5.5, 5.5, 6.6 ms | 112, 77, 177 ms | 106, 65, 136 ms | 3.7 to 7.1% |
+
+The host's load hides the difference in the steps' times, so the share is the CPU time over the step without it. On an idle host steps are shorter, and the share is larger.
+The main job's cost is the hashing, and would fall with more workers. The torch model's would not: 4.7 to 5.7 ms of it is the walk through `state_dict`, which every worker must make to find its share.
+
+| Option | Verdict |
+| --- | --- |
+| A digest in shares, in every commit | Over 2% in both jobs that lack one. It also helps no older run, and no fork at the step that crashed, which has no commit |
+| Only where it is cheap | That is what the period of the checks does already |
+| Accept a fork if the next recorded state matches | What `fork` did. It cannot see a value that is overwritten |
+| Begin at the earlier step unasked | An edit that is meant for `--at` would begin too soon, in silence |
+| Refuse, and name the nearest recorded steps | Chosen. A fork at the earlier one runs the steps between as its own, and takes the same `--skip` |
+
 ## What is left
 
-An edit can change a value at the wanted step that is overwritten before the next recorded state, and
-that feeds no result. The ledger holds nothing that could show it.
+`run --until` [still rebuilds such a state](bugs/until-rebuilds-an-unrecorded-state.md), as described above.

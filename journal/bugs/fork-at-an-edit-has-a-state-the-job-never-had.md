@@ -11,3 +11,5 @@
 **Test.** `test_a_fork_up_to_an_edit_has_the_state_that_the_job_went_on_from`.
 
 **Cost.** Such a fork computes more steps, and a script that it is given must repeat the edit's. `replay` still runs a step with the program that committed it.
+
+**Since then,** `fork` [refuses any step whose state is not recorded](fork-after-the-last-state-is-unchecked.md), and `tests/postmortem/test_rebuilt_states.py` tests that instead.

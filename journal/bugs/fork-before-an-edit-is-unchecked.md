@@ -7,3 +7,5 @@
 **Cause, fix and cost.** Those of [a fork at an edit](fork-at-an-edit-has-a-state-the-job-never-had.md). This fork now exits 4.
 
 **Test.** `test_a_state_after_an_edit_checks_a_fork_before_it`.
+
+**Since then,** `fork` [refuses any step whose state is not recorded](fork-after-the-last-state-is-unchecked.md), and `tests/postmortem/test_rebuilt_states.py` tests that instead.

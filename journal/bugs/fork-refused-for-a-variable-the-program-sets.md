@@ -11,3 +11,5 @@
 **Test.** `test_a_fork_before_a_crash_may_give_a_variable_another_value`.
 
 **Cost.** That fork is unchecked again.
+
+**Since then,** `fork` [refuses any step whose state is not recorded](fork-after-the-last-state-is-unchecked.md), and `tests/postmortem/test_rebuilt_states.py` tests that instead.

@@ -13,3 +13,5 @@
 **Cost.** A fork before a glitch computes the steps since that state anew. The history keeps a range for each stretch of evenly spaced recorded states.
 
 **Left.** [A fork with no later state](fork-after-the-last-state-is-unchecked.md).
+
+**Since then,** `fork` [refuses any step whose state is not recorded](fork-after-the-last-state-is-unchecked.md), and `tests/postmortem/test_rebuilt_states.py` tests that instead.

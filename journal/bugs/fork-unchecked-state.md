@@ -17,3 +17,5 @@ the state is unchecked. See `../rebuilt-states.md`.
 
 **Cost.** Up to about 64 more steps. To fork a killed job near its end, one needs the program as it
 was.
+
+**Since then,** `fork` [refuses any step whose state is not recorded](fork-after-the-last-state-is-unchecked.md), and `tests/postmortem/test_rebuilt_states.py` tests that instead.

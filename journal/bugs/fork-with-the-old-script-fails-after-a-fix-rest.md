@@ -1,4 +1,4 @@
-# A fork with the old script is refused if its fix cannot be checked (open)
+# A fork with the old script is refused if its fix cannot be checked
 
 **Found by** the independent test that found [the mended case](fork-with-the-old-script-fails-after-a-fix.md).
 
@@ -7,6 +7,6 @@ A fork with no script also exits 2 if the fix ran in a folder that is gone. It t
 
 **Cause.** The job went on from the fix's state, so the old script's is compared with that. `own_state` gives only one that a recorded state has checked.
 
-**No fix was tried.** It was found just before the release.
+**Outcome.** `fork` now [refuses every step whose state is not recorded](fork-after-the-last-state-is-unchecked.md), with any script, and names one that works. So the comparison that gave this advice is gone.
 
-**Test.** An expected failure in `tests/open/test_saved_gaps.py` has the first form.
+**Test.** `test_a_fork_near_an_edit_begins_at_a_state_that_the_job_had`, in `tests/postmortem/test_rebuilt_states.py`.

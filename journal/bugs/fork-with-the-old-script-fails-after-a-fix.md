@@ -11,3 +11,5 @@
 **Test.** `test_the_script_that_crashed_rebuilds_a_state_that_its_fix_agrees_with`.
 
 **Cost.** Such a fork takes three reruns. [Some are still refused](fork-with-the-old-script-fails-after-a-fix-rest.md).
+
+**Since then,** `fork` [refuses any step whose state is not recorded](fork-after-the-last-state-is-unchecked.md), and `tests/postmortem/test_rebuilt_states.py` tests that instead.

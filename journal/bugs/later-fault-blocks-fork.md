@@ -18,3 +18,5 @@ program is still refused, and so is a state that differs after results that all 
 
 **Cost.** The replay runs twice in that case. `--until` still exits 4 there, since that job cannot
 get past the step anyway.
+
+**Since then,** `fork` [refuses any step whose state is not recorded](fork-after-the-last-state-is-unchecked.md), and `tests/postmortem/test_rebuilt_states.py` tests that instead.

@@ -10,4 +10,4 @@
 
 **Test.** `test_the_ledgers_start_tells_nothing_of_a_variable_that_the_program_reads`.
 
-**Cost.** That fork is unchecked again.
+**Cost.** That fork was unchecked again, and is now refused.

@@ -12,6 +12,7 @@ An experiment that is not listed runs at the commit that added it.
 | `coordinator_memory.py` | b52cd46 |
 | `copy_pipeline.py` | de47aa2 |
 | `dealing_blocks.py` | b63150f |
+| `digest_in_shares.patch` | a6d7e40 |
 | `discovery_rules.py` | ab3d4d3 |
 | `eager_results.patch` | d393710 |
 | `evaluation_names.py` | e8ef7a9 |

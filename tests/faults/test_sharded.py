@@ -179,6 +179,6 @@ def test_the_tools_work_on_a_sharded_run(shell):
 
     shell.run("verify", "--dir", "run")
     shell.run("replay", "--dir", "run", "--step", 7, env=traps)
-    for step in 5, 7:  # The second has no checkpoint.
+    for step in 5, 8:  # The second has no checkpoint.
         shell.run("fork", "run", "--at", step, "--dir", f"fork-{step}", env=traps)
         assert run(f"fork-{step}", machines=2) == model

@@ -65,8 +65,11 @@ def test_the_way_past_a_poisonous_record(shell, train, step):
     assert (use["step"], use["state"]) == (step, "not committed")
     shown = shell.run("show", "--dir", "run", "--step", step, "--slot", use["slot"], "--json").json
     assert poison in [record["id"] for record in shown["records"]]
-    shell.run("fork", "run", "--at", step, "--dir", "fork", "--skip", f"{step}:{step + 1}")
-    assert ran(train("fork", args=args)) == list(range(step + 1, 8))
+    fork = "fork", "run", "--dir", "fork", "--skip", f"{step}:{step + 1}", "--at"
+    if at := max(step - 1, 0):  # No commit has the state with which the step crashed.
+        assert f"Fork --at {at}, " in shell.run(*fork, step, code=2).err
+    shell.run(*fork, at)
+    assert ran(train("fork", args=args)) == [each for each in range(at, 8) if each != step]
     assert "skipped" in shell.run("show", "--dir", "fork", "--record", poison).out
     assert "was skipped" in shell.run("replay", "--dir", "fork", "--step", step).out
 

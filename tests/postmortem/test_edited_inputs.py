@@ -18,7 +18,6 @@ with open("settings.json", "rb") as file:
 open("api_token.txt").read()
 state["large"] = np.zeros(3 << 20)
 """
-FORK = "fork", "run", "--at", 3, "--dir", "fork"
 
 
 @pytest.fixture
@@ -33,20 +32,19 @@ def settings(shell):
 
 def test_a_harmless_change_of_settings_allows_any_earlier_step(shell, settings):
     settings.write_text('{"2": 7, "steps": 99}')
-    shell.run(*FORK)
     run(shell, "--until", 3, workers=1, code=75)
-    for folder in "fork", "run":
-        assert samestep.load_state(shell.folder / folder, 3)["large"][0] == 7
+    assert samestep.load_state(shell.folder / "run", 3)["large"][0] == 7
     kept = [each.read_text() for each in shell.folder.glob("home/*/inputs/*")]
     assert sorted(kept, key=len) == ['{"2": 7}', settings.read_text()]  # Each that a run read.
 
 
 def test_a_change_whose_trace_is_gone_by_the_next_recorded_state_saves_nothing(shell, settings):
     settings.write_text('{"2": 8}')
-    assert "step 3: the state is not" in shell.run(*FORK, code=4).err
+    assert "step 3: the state is not" in run(shell, "--until", 3, workers=1, code=4).err
     shutil.rmtree(shell.folder / "home/samestep/inputs")
-    refusal = shell.run(*FORK, code=2).err
-    assert "settings.json" in refusal and " or 5, whose state" in refusal
+    assert "nothing can show" in run(shell, "--until", 3, workers=1, code=2).err
+    refusal = shell.run("fork", "run", "--at", 3, "--dir", "fork", code=2).err
+    assert " or 5, whose state" in refusal
     shell.run("fork", "run", "--at", 5, "--dir", "fork")
 
 

@@ -36,6 +36,15 @@ def true_average(steps):
     return value
 
 
+def advised_fork(shell, at, *script, folder="fork"):
+    """Makes the fork that the refusal of this one names, and returns its step."""
+    refused = shell.run("fork", "run", "--at", at, "--dir", folder, *script, code=2)
+    assert "nothing can show" in refused.err and not (shell.folder / folder).exists()
+    (earlier,) = re.findall(r"Fork --at (\d+)", refused.err)
+    shell.run("fork", "run", "--at", earlier, "--dir", folder)
+    return int(earlier)
+
+
 def test_until_saves_only_the_state_that_the_job_had(shell):
     program(shell)
     run(shell, "--until", 30, code=75)
@@ -48,18 +57,25 @@ def test_until_saves_only_the_state_that_the_job_had(shell):
 
 
 @pytest.mark.parametrize(("at", "more"), [(21, ""), (40, ""), (40, "if n == 44: break")])
-def test_fork_and_replay_compare_the_next_state_that_the_ledger_has(shell, at, more):
+def test_replay_compares_the_next_state_that_the_ledger_has(shell, at, more):
     program(shell, more=more)
     run(shell)
-    fork, replay = ("fork", "run", "--at", at, "--dir", "fork"), ("replay", "--dir", "run")
     program(shell, decay=f"(0.9 if n < {at - 1} else 0.5)", more=more)
-    assert "'average' is not what it was" in shell.run(*fork, "train.py", code=4).err
-    replay = *replay, "--step", at - 1, "train.py"
+    replay = "replay", "--dir", "run", "--step", at - 1, "train.py"
     assert "'average' is not what it was" in shell.run(*replay, code=4).err
     program(shell, more=f"print('only more logging')\n{more}")
     assert "unchecked" not in shell.run(*replay).out
-    shell.run(*fork, "train.py")
-    assert average(shell, "fork", at) == true_average(at)
+
+
+def test_a_fork_compares_the_state_that_it_rebuilds(shell):
+    program(shell)
+    run(shell)
+    fork = "fork", "run", "--at", 32, "--dir", "fork", "train.py"
+    program(shell, decay="(0.9 if n < 31 else 0.5)")
+    assert "'average' is not what it was" in shell.run(*fork, code=4).err
+    program(shell, more="print('only more logging')")
+    shell.run(*fork)
+    assert average(shell, "fork", 32) == true_average(32)
 
 
 def test_past_the_last_recorded_state_only_the_jobs_own_program_is_trusted(shell):
@@ -70,13 +86,10 @@ def test_past_the_last_recorded_state_only_the_jobs_own_program_is_trusted(shell
     job.signal(signal.SIGINT)
     job.ends_with(130)
     (shell.folder / "go").touch()
-    (shell.folder / "train.py").rename(shell.folder / "old.py")
     program(shell, decay="(0.9 if n < 5 else 0.5)", more=hold)
     for at in 10, 21:
-        fork = "fork", "run", "--at", at, "--dir", f"fork-{at}"
-        assert "nothing can show" in shell.run(*fork, "train.py", code=2).err
-        shell.run(*fork, "--", "old.py")
-        assert average(shell, f"fork-{at}", at) == true_average(at)
+        earlier = advised_fork(shell, at, "train.py", folder=f"fork-{at}")
+        assert average(shell, f"fork-{at}", earlier) == true_average(earlier)
     assert "unchecked" in shell.run("replay", "--dir", "run", "--step", 9).out
     refused = shell.run("run", "--dir", "run", "--until", 10, "train.py", code=2)
     assert "nothing can show" in refused.err and status(shell)["checkpoints"] == [0]
@@ -90,7 +103,7 @@ def test_a_fork_has_the_metrics_that_its_parent_had_no_time_to_record(shell):
     job.signal(signal.SIGINT)
     job.ends_with(130)
     (shell.folder / "go").touch()
-    shell.run("fork", "run", "--at", 11, "--dir", "fork")
+    assert advised_fork(shell, 11) == 10
     run(shell, folder="fork")
     rows = csv.DictReader(shell.run("steps", "--csv", "--dir", "fork").out.splitlines())
     assert [row["half"] for row in rows] == [str(n + 0.5) for n in range(12)]
@@ -104,71 +117,54 @@ def test_a_fork_has_no_name_that_its_step_has_lost(shell):
         assert shell.run("status", "--dir", at, "--json").json["named"] == named
 
 
-def advised_fork(shell, at):
-    """Makes the fork that the refusal of this one names, and returns its step."""
-    refused = shell.run("fork", "run", "--at", at, "--dir", "fork", code=4)
-    (earlier,) = re.findall(r"variables, or use `samestep fork RUN --at (\d+)", refused.err)
-    shell.run("fork", "run", "--at", earlier, "--dir", "fork")
-    return int(earlier)
+RATE = "int(os.environ.get('RATE', 0))"
 
 
-def test_a_fork_whose_last_update_came_out_otherwise_is_refused(shell):
-    before = f"""
-        {LARGE}
-        rate = int(os.environ.get("RATE", 0))
-        gradient = lambda part: dict(g=state["w"] + 1)
-    """
-    write(shell, before=before, loop="state['w'] += rate * (n >= 9)")
+@pytest.mark.parametrize(
+    ("loop", "code"),
+    [
+        (f"state['w'] += {RATE} * (n >= 9)", 0),
+        (f"state['w'] += {RATE} * (n >= 9); assert n < 10", 1),
+        ("state['w'] += n >= 9 and os.path.exists('boost'); assert n < 10", 1),
+        (f"state['average'] = float({RATE} * (n == 9))", 0),
+    ],
+    ids=["before a recorded state", "after the last", "by a file", "overwritten by the next pass"],
+)
+def test_no_fork_begins_with_a_state_that_the_job_never_had(shell, loop, code):
+    write(shell, before=LARGE, loop=loop)
     shell.environment["RATE"] = "1"
-    run(shell, workers=1)
+    (shell.folder / "boost").touch()
+    run(shell, workers=1, code=code)
     del shell.environment["RATE"]
-    assert advised_fork(shell, 10) < 10
-
-
-def edit_after_a_crash(shell, decay, crash=20):
-    """The edit commits step 11 first, and has made the state of that step by a replay."""
-    loop = "state['average'] = {} * state['average'] + n\n{}"
-    write(shell, before=LARGE, loop=loop.format(0.9, "assert n < 10"), steps=20)
-    run(shell, code=1)
-    write(shell, before=LARGE, loop=loop.format(decay, f"assert n < {crash}"), steps=20)
-    run(shell, code=int(crash < 20))
-    assert 11 not in status(shell)["checkpoints"]
+    (shell.folder / "boost").unlink()
+    earlier = advised_fork(shell, 10)
+    assert earlier < 10 and samestep.load_state(shell.folder / "fork")["w"][0] == earlier
 
 
 @pytest.mark.parametrize("crash", [15, 20])
 @pytest.mark.parametrize("at", [9, 11])
-def test_a_fork_up_to_an_edit_has_the_state_that_the_job_went_on_from(shell, at, crash):
-    edit_after_a_crash(shell, "(0.9 if n < 7 else 0.5)", crash)
-    (shell.folder / "train.py").write_text("raise SystemExit(1)")
-    shell.run("fork", "run", "--at", at, "--dir", "fork")
-    value = true_average(7)
-    for n in range(7, at):
-        value = 0.5 * value + n
-    assert average(shell, "fork", at) == value
-
-
-@pytest.mark.parametrize(("decay", "code"), [(0.9, 0), ("(0.9 if n < 7 else 0.5)", 4)])
-def test_the_script_that_crashed_rebuilds_a_state_that_its_fix_agrees_with(shell, decay, code):
-    edit_after_a_crash(shell, decay)
-    program(shell, steps=20, more="assert n < 10")
-    shell.run("fork", "run", "--at", 9, "--dir", "fork", "--", "train.py", code=code)
-    assert code or average(shell, "fork", 9) == true_average(9)
-
-
-def test_a_state_after_an_edit_checks_a_fork_before_it(shell):
-    edit_after_a_crash(shell, decay="(0.9 - (n > 6) * os.path.exists('other'))")
-    (shell.folder / "other").touch()
-    refused = shell.run("fork", "run", "--at", 9, "--dir", "fork", code=4)
-    assert "'average' is not what it was" in refused.err
-
-
-def test_a_fork_before_a_crash_may_give_a_variable_another_value(shell):
-    own = "import uuid; os.environ['RUN_ID'] = uuid.uuid4().hex; name = os.environ['RUN_ID']"
-    loop = "state['average'] = 0.9 * state['average'] + n; assert n < 10"
-    write(shell, before=f"{LARGE}\n{own}", loop=loop)
+def test_a_fork_near_an_edit_begins_at_a_state_that_the_job_had(shell, at, crash):
+    """The edit commits step 11 first, and has made the state of that step by a replay."""
+    loop = "state['average'] = {} * state['average'] + n\nassert n < {}"
+    write(shell, before=LARGE, loop=loop.format(0.9, 10), steps=20)
     run(shell, code=1)
-    shell.run("fork", "run", "--at", 10, "--dir", "fork")
-    assert average(shell, "fork", 10) == true_average(10)
+    write(shell, before=LARGE, loop=loop.format("(0.9 if n < 7 else 0.5)", crash), steps=20)
+    run(shell, code=int(crash < 20))
+    (shell.folder / "train.py").write_text("raise SystemExit(1)")
+    earlier = advised_fork(shell, at)
+    assert average(shell, "fork", earlier) == true_average(earlier)
+
+
+def test_the_advised_fork_gets_past_a_crash_and_may_give_a_variable_another_value(shell):
+    own = "import uuid; os.environ['RUN_ID'] = uuid.uuid4().hex; name = os.environ['RUN_ID']"
+    loop = "state['average'] = 0.9 * state['average'] + n; assert n != 40"
+    write(shell, before=f"{LARGE}\n{own}", loop=loop, steps=42)
+    run(shell, code=1)
+    refused = shell.run("fork", "run", "--at", 40, "--dir", "fork", code=2)
+    assert "Fork --at 32, whose" in refused.err
+    shell.run("fork", "run", "--at", 32, "--skip", "40:41", "--dir", "fork")
+    run(shell, folder="fork")
+    assert average(shell, "fork", 42) == 0.9 * true_average(40) + 41
 
 
 def test_the_ledgers_start_tells_nothing_of_a_variable_that_the_program_reads(shell):
@@ -217,13 +213,11 @@ def test_an_edited_settings_file_is_no_more_trusted_than_an_edited_script(shell)
     job.ends_with(130)
     (shell.folder / "go").touch()
     settings.write_text("0.5")
-    fork = "fork", "run", "--at", 10, "--dir", "fork"
-    assert "nothing can show" in shell.run(*fork, code=2).err
     until = "run", "--dir", "run", "--until", 10, "train.py"
     assert "nothing can show" in shell.run(*until, code=2).err
     settings.write_text("0.9")
-    shell.run(*fork)
-    assert average(shell, "fork", 10) == true_average(10)
+    shell.run(*until, code=75)
+    assert average(shell, "run", 10) == true_average(10)
 
 
 def test_an_edit_whose_trace_is_gone_by_the_next_recorded_state_saves_nothing(shell):
@@ -231,7 +225,7 @@ def test_an_edit_whose_trace_is_gone_by_the_next_recorded_state_saves_nothing(sh
     run(shell, "--until", 40, code=75)
     program(shell, more="state['last'] = -1 if n == 9 else n")
     fork = "fork", "run", "--at", 10, "--dir", "fork", "train.py"
-    assert "step 10: the state is not" in shell.run(*fork, code=4).err
+    assert "nothing can show" in shell.run(*fork, code=2).err
     assert not (shell.folder / "fork").exists()
     for _ in "as an edit", "once the job has accepted it":
         assert "step 10: the state is not" in run(shell, "--until", 10, code=4).err

@@ -73,8 +73,11 @@ def test_a_torch_run_with_tied_weights_resumes(shell):
 
 @slow
 @pytest.mark.parametrize(("name", "step"), [("finished", 11), ("stopped", 4), ("killed", 2)])
-def test_a_run_is_replayed_and_forked(shell, name, step):
+def test_a_run_is_replayed_and_forked(shell, release, name, step):
     shell.run("replay", "--dir", name, "--step", step, "numpy_job.py")
+    if release == "6cfad21":  # It recorded no states, so only its checkpoints can be forked.
+        refused = shell.run("fork", name, "--at", step, "--dir", "new", code=2)
+        step = re.findall(r"(\d+), whose state it has", refused.err)[0]
     shell.run("fork", name, "--at", step, "--dir", "new", "--", "numpy_job.py")
     ends_as_expected(shell, "numpy", "--dir", "new", "numpy_job.py")
 
@@ -147,7 +150,9 @@ def test_a_run_with_a_shared_folder_is_verified_replayed_forked_and_resumed(shel
 def test_a_run_whose_snapshots_lack_a_layers_mode_forks_and_resumes_to_its_model(shell):
     pytest.importorskip("torch")
     shell.run("replay", "--dir", "frozen", "--step", 7, "frozen_job.py")
-    shell.run("fork", "frozen", "--at", 8, "--dir", "new", "--", "frozen_job.py")
+    fork = "fork", "frozen", "--dir", "new", "--at"
+    assert "Fork --at 0, " in shell.run(*fork, 8, "--", "frozen_job.py", code=2).err
+    shell.run(*fork, 0, "--", "frozen_job.py")
     for folder in "new", "frozen":
         ends_as_expected(shell, "frozen", "--dir", folder, "frozen_job.py")
 

@@ -8,6 +8,7 @@ import argparse
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -92,10 +93,17 @@ class Line:
             process.send_signal(signal.SIGTERM if ending == "stop" else signal.SIGKILL)
 
     def fork(self, step):
+        """Returns the step at which it begins, which is earlier if the ledger lacks that state."""
         self.story.append(f"a fork at {step}")
         parent, self.run = self.run, self.folder / f"run-{len(self.story)}"
-        self.call("fork", parent, "--at", step, "--dir", self.run)
+        try:
+            self.call("fork", parent, "--at", step, "--dir", self.run)
+        except Broken as refusal:
+            if not (advice := re.search(r"exited 2: .* no state of .* --at (\d+)", str(refusal))):
+                raise
+            self.call("fork", parent, "--at", step := int(advice[1]), "--dir", self.run)
         self._forks.append((time.time(), step))
+        return step
 
     def rows(self):
         """Without what parents did past the steps at which they were forked."""
@@ -148,9 +156,7 @@ def judge(folder, seed, launches):
             line.launch(rng.choice([2, 2, 3]), rng.choice([1, 2]), ending, step)
             cursor = line.status()["committed_steps"]
             if left and ending != "kill" and rng.random() < 0.6:
-                cursor -= rng.choice([0, 0, 2])
-                line.fork(cursor)
-                plan["steps"] = cursor
+                plan["steps"] = cursor = line.fork(cursor - rng.choice([0, 0, 2]))
         check_parts(line)
         check_passes(line)
         digest, line.run = line.status()["digest"], folder / "twin"

@@ -117,7 +117,10 @@ def compare(old, new, name, program):
         return digests
     new("show", "--dir", f"{name}-old", "--step", 1)
     new("replay", "--trust", "--dir", f"{name}-old", "--step", steps - 1)
-    new("fork", "--trust", f"{name}-old", "--at", steps // 2, "--dir", f"{name}-fork")
+    fork = "fork", "--trust", f"{name}-old", "--dir", f"{name}-fork", "--at"
+    output, _ = (first := new.start(*fork, steps // 2)).communicate(timeout=600)
+    if first.returncode:  # The ledger lacks that state, and the refusal must name another.
+        new(*fork, re.findall(r"Fork --at (\d+)", output)[0])
     digests["forked"] = new.digest(f"{name}-fork", *OTHER_SHAPE, *program)
 
     half, shared = ("--until", steps // 2), ("--checkpoint-dir", f"{name}-shared")

@@ -8,7 +8,6 @@ only for `join` to show.
 import sys
 import time
 from collections.abc import Iterable, Iterator
-from itertools import islice
 from pathlib import Path
 
 import numpy as np
@@ -26,25 +25,20 @@ from samestep.core.entries import (
     Start,
     View,
 )
-from samestep.core.errors import Exit, UsageError
+from samestep.core.errors import UsageError
 from samestep.core.keepers import of_higher_ranks
-from samestep.launcher.supervisor import RunResult
 from samestep.postmortem.doubts import doubt_about
 from samestep.postmortem.ledger_reader import LedgerReader
 from samestep.postmortem.rerun import (
     DEFAULT_WORKERS,
-    Rerun,
-    own_state,
     refuse_parents_steps,
     rerun_to,
     shared_entries,
     write_history,
 )
 from samestep.postmortem.series import rows_of
-from samestep.protocol.agreement import changes_between
 from samestep.protocol.history import History, forked_job_id
-from samestep.protocol.leader.integrity.proofs import fork_before
-from samestep.protocol.leader.steps.stopping import UNRECORDED, other_state
+from samestep.protocol.leader.steps.stopping import UNRECORDED
 from samestep.protocol.old_runs import lacks_modes
 from samestep.protocol.retention import File
 from samestep.state.state import has_changed_modes
@@ -93,19 +87,9 @@ def create_fork(
                 raise UsageError(
                     f"{files.given} has lost its first checkpoint: fork its parent instead"
                 )
+            _require_record(ledger, at)
             workers = _size_of_rerun(ledger, at, workers)
-            refusal = (
-                f"The ledger has no state of step {at}, so the one that was rebuilt may be what is "
-                "wrong. Fork with the job's environment variables, or use "
-                f"{fork_before(ledger.history, at)}."
-            )
-            with rerun_to(
-                at, files, ledger, script, workers, trust=trust, as_resumed=True, refusal=refusal
-            ) as rebuilt:
-                if not rebuilt.same_program and at and ledger.state(at) is None:
-                    may_match = rebuilt.checked or rebuilt.is_former
-                    own = may_match and own_state(at, files, ledger, workers, trust=trust)
-                    _require_state(ledger, at, rebuilt, own or None)
+            with rerun_to(at, files, ledger, script, workers, trust=trust) as rebuilt:
                 source = rebuilt.files
                 checkpoint = _copy_checkpoint(source, source.history(), at, folder, job)
         elif _doubts_modes(ledger, checkpoint, folder) and _is_of_old_release(ledger, at):
@@ -123,8 +107,6 @@ def create_fork(
         assert checkpoint is not None
         entry = replace(entry, doubts_modes=_doubts_modes(ledger, checkpoint, folder))
         names, metrics = ledger.history.names_of(at), entry.metrics.get(at - 1, {})
-        if at == ledger.history.cursor:  # The parent may have been killed before it recorded them.
-            metrics = metrics or checkpoint.metrics
         added.append(replace(checkpoint, names=names, metrics=metrics, late_metrics={}))
     entry = replace(entry, carried=_carried(ledger, at, added[0] if added else None))
     entry = replace(entry, collects=ledger.history.collects)
@@ -135,22 +117,24 @@ def create_fork(
     FolderClaim(folder).make(job)
 
 
-def _require_state(ledger: LedgerReader, at: int, rebuilt: Rerun, own: int | None) -> None:
-    """An edit can change a value that is gone again by the next state that the ledger has."""
-    if own is None:
-        history, now = ledger.history, rebuilt.files.history().last_recorded
-        was = rebuilt.start
-        changes = "; ".join(changes_between(was, now or was, history.written))
-        ways = range(at, history.origin - 1, -1), range(at, history.cursor + 1)
-        near = [str(x) for way in ways for x in islice(filter(ledger.state, way), 1)]
-        raise UsageError(
-            f"{UNRECORDED} {at}, so nothing can show that a changed program rebuilds the one that "
-            f"the job had ({changes}). Fork --at {' or '.join(near)}, whose state it has. Or put "
-            "back the files, and name the program and the arguments that ran those steps: "
-            "samestep fork ... -- old_train.py ARGS"
-        )
-    if rebuilt.state(at) != own:
-        RunResult(Exit.NOT_REPRODUCIBLE, other_state(at)).exit()
+def _require_record(ledger: LedgerReader, at: int) -> None:
+    """Only a digest of this very state can check a rebuilt one. See journal/rebuilt-states.md."""
+    history = ledger.history
+
+    def can_begin(step: int) -> bool:
+        kept = history.retention.kept.get(step)
+        is_saved = step == history.origin or (kept and not lacks_modes(history, kept))
+        return bool(is_saved or ledger.state(step)) and not doubt_about(history, step, "")
+
+    if not at or ledger.state(at):
+        return
+    earlier = next(filter(can_begin, range(at - 1, -1, -1)))
+    later = next(filter(can_begin, range(at + 1, history.cursor + 1)), None)
+    raise UsageError(
+        f"{UNRECORDED} {at}, so nothing can show that a rerun rebuilds the one that the job had. "
+        f"Fork --at {earlier}{f' or {later}' * bool(later)}, whose state it has. A fork at "
+        f"{earlier} runs the steps up to {at} as its own, and takes any --skip from there on"
+    )
 
 
 def _doubts_modes(ledger: LedgerReader, checkpoint: Checkpoint, folder: Path) -> bool:

@@ -127,7 +127,7 @@ def find_checkpoint(
     if step not in kept:  # It is an error, so that an older model never passes for the newest.
         raise DataError(
             f"{files.location} holds no checkpoint of step {step}. Its checkpoints are of steps "
-            f"[{spell(kept)}]; `samestep fork RUN --at {step} --dir NEW` rebuilds a committed step"
+            f"[{spell(kept)}]; `samestep fork RUN --at {step} --dir NEW` rebuilds a recorded state"
         )
     *firsts, last = (file for file in holding[step] if file in found)
     file = next((each for each in firsts if store.sound_copy(*each)), last)

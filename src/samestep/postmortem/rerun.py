@@ -106,8 +106,6 @@ class Rerun(NamedTuple):
     files: RunFiles  # A job with the checkpoint that was asked for.
     checked: bool  # Whether it came to a state that the ledger has.
     same_program: bool
-    is_former: bool  # Whether it is the one that committed the step, which an edit then replayed.
-    start: Start  # That of the job's program for which it stands.
 
     def state(self, step: int) -> int | None:
         """That of its checkpoint, as `StateCheck.whole`."""
@@ -127,13 +125,11 @@ def rerun_to(
     first: int | None = None,
     own_inputs: bool = False,
     as_resumed: bool = False,
-    refusal: str = "",
 ) -> Iterator[Rerun]:
     """Reruns step `stop - 1`, and all that leads to it. Yields a job with a checkpoint of `stop`.
 
     If that fails, it says why and exits as `samestep run` would. But the steps from `stop` on only
     serve as a check. If the job's own program cannot repeat one of those, it does without them.
-    With a `refusal`, a later step that gives other bits is a failure too, and that text is added.
     It starts from the newest checkpoint that allows this, or the newest up to step `first`.
     With no `script`, each step is run by the program that the job had then.
     With `as_resumed`, it is the last one that ran them before a state was recorded, as an edit
@@ -151,7 +147,7 @@ def rerun_to(
         run = partial(
             _run, files, ledger, script, workers, first, earlier, trust=trust, own_inputs=own_inputs
         )
-        yield stack.enter_context(_checked_rerun(run, ledger, course, refusal))
+        yield stack.enter_context(_checked_rerun(run, ledger, course))
 
 
 def own_state(
@@ -176,7 +172,7 @@ def own_state(
 
 @contextmanager
 def _checked_rerun(
-    run: Callable[[Path, _Course], RunResult], ledger: LedgerReader, course: _Course, refusal: str
+    run: Callable[[Path, _Course], RunResult], ledger: LedgerReader, course: _Course
 ) -> Iterator[Rerun]:
     stop, was, written = course.stop, ledger.in_force(Start, course.by), ledger.history.written
     for end in course.end, stop:
@@ -185,20 +181,15 @@ def _checked_rerun(
             done = RunFiles(Path(name))
             now = done.history().last_recorded
             same = now is not None and _is_same_program(was, now, written)
-            first = ledger.in_force(Start, max(stop - 1, 0))
-            former = not same and now is not None and _is_same_program(first, now, written)
             saved = any(at == stop for at, _ in done.checkpoints().paths())
             if result.code is Exit.STOPPED and saved:
-                yield Rerun(done, not stop or ledger.state(end) is not None, same, former, was)
+                yield Rerun(done, not stop or ledger.state(end) is not None, same)
                 return
         # The file is written once the steps before it have matched. If the later ones match too,
         # and the state after them does not, that speaks against it.
         is_later = saved and end > stop and result.cause is not Cause.OTHER_STATE
-        if not ((same or former) and is_later):
+        if not (same and is_later):
             break
-        if refusal and same and result.code is Exit.NOT_REPRODUCIBLE:
-            mismatch = result.reason.partition(" Likely cause:")[0]
-            RunResult(result.code, f"{mismatch} {refusal}").exit()
         print(
             f"samestep: a later step cannot be repeated ({result.reason}), so the state of step "
             f"{stop} is rebuilt without that check",

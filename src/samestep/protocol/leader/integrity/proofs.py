@@ -219,10 +219,8 @@ def fork_command(step: int) -> str:
 
 
 def fork_before(history: History, step: int) -> str:
-    """A fork that computes this step anew. Its state must not need a later step to check it."""
-    if step < history.cursor:
-        step = max(history.checks.last_up_to(step), history.origin)
-    return fork_command(step)
+    """A fork that computes this step anew. It must begin at a state that the ledger has."""
+    return fork_command(max(history.checks.last_up_to(step), history.origin))
 
 
 def with_last_restart(exit_order: ExitOrder, history: History) -> str:

@@ -91,8 +91,7 @@ class Stopping:
                 Exit.USAGE,
                 f"{UNRECORDED} {policy.until}, so nothing can show that a changed program rebuilds "
                 "the one that the job had. Use the program, arguments and files that ran those "
-                f"steps. {fork_command(policy.until)} does so if the job has kept them, and "
-                "otherwise names the nearest steps that need no such proof",
+                f"steps. {fork_command(policy.until)} names the nearest steps that need no proof",
                 Cause.UNRECORDED,
             )
         if tally.step == self.saved:
