@@ -42,7 +42,6 @@ def sample(roles: dict[psutil.Process, str], spent: dict, interface: str) -> dic
         "kernel": cpu.system + cpu.irq + cpu.softirq,
         "stolen": cpu.steal,
         "sent": link.bytes_sent,
-        "received": link.bytes_recv,
         "disk": disks.busy_time / 1000,
         **by_role,
     }

@@ -124,7 +124,6 @@ def usage(machine: Machine, steps: list[int], spans: np.ndarray) -> dict[str, fl
                 "Core-seconds: idle": machine.cores * seconds - busy - used["stolen"],
                 "Of all core-seconds, in the kernel": used["kernel"],
                 "MB sent": used["sent"] / 1e6,
-                "MB received": used["received"] / 1e6,
                 "A disk is busy, s": used["disk"],
             }
         )
