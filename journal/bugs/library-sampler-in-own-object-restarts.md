@@ -14,4 +14,4 @@
 
 **Attempts that failed.** A graph of networkx's and a tokenizer that were only read then refused a fork, and so did a model's configuration that only rank 0 had saved. So a `cached_property` is saved only along with another change. A tokenizer or a configuration of Transformers' that is found this way counts only if the code names a method that changes it.
 
-**What is left** is [an object that the code names only as an argument, a local variable or an item](library-object-by-another-name-restarts.md), or that lies behind a container of over 100 items.
+An object that the code names only as an argument, a local variable or an item has [its own fix](library-object-by-another-name-restarts.md).

@@ -8,27 +8,6 @@ from tests.state.test_restored_data import program
 
 __all__ = ["program"]
 
-HEADERS = """
-from wsgiref.headers import Headers
-def add(to): to.add_header('a', 'b')
-class Notes:
-    def __init__(self): self.kept = Headers()
-    def add(self): mine = self.kept; mine.add_header('a', 'b'); return len(mine)
-one, by_key, notes = Headers(), {'a': Headers()}, Notes()
-"""
-
-
-@open_bug("library-object-by-another-name-restarts")
-@pytest.mark.parametrize(
-    "count",
-    ["by_key['a'].add_header('a', 'b') or len(by_key['a'])", "add(one) or len(one)", "notes.add()"],
-)
-def test_a_librarys_object_is_restored_by_whatever_name_it_is_changed(program, count):
-    unbroken = program.write(HEADERS, f"see({count})").run()
-    resumed = program.run(unbroken, 3)
-    assert unbroken.seen[8] == ["(9,)"]
-    expect(resumed.carried.lost or resumed.seen[8] == unbroken.seen[8])
-
 
 @open_bug("refitted-inner-estimator-refuses-resume")
 def test_an_inner_object_that_is_set_anew_before_each_use_is_not_named(program):

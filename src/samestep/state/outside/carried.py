@@ -34,7 +34,7 @@ from samestep.core.carried import (
 from samestep.core.entries import digest_of
 from samestep.core.keepers import REST
 from samestep.state.outside import modules, older
-from samestep.state.outside.census import Census, Known, Path
+from samestep.state.outside.census import Census, Known, Path, Reached
 from samestep.state.outside.changes import Change, Reads, Search
 from samestep.state.outside.effects.lost import LostEffects
 from samestep.state.outside.encoding import Encoder
@@ -51,7 +51,14 @@ from samestep.state.outside.made_texts import MadeTexts, made_for_one_rank, made
 from samestep.state.outside.parts import running
 from samestep.state.outside.parts.base import Elements
 from samestep.state.outside.parts.handlers import Handler
-from samestep.state.outside.parts.held import NATIVE, Bar, find_held, is_held, without_settings
+from samestep.state.outside.parts.held import (
+    NATIVE,
+    Bar,
+    find_held,
+    find_reached,
+    is_held,
+    without_settings,
+)
 from samestep.state.outside.parts.process import codes_in
 from samestep.state.outside.preamble import Preamble, is_record
 from samestep.state.outside.relative import FirstStep, prints_in
@@ -138,6 +145,7 @@ class Carried:
         self._links = Links(self._census, reached, [*firsts, *sampler.saved.by_name.values()])
         self._unseen_by_older = older.unseen(self._waits, self._census) if IS_KNOWN else []
         self._texts = MadeTexts(self._census, job, inputs)
+        roots = self._add_reached(reached, sampler)
         me = weakref.proxy(self)
         self._judge = Judge(
             self._census, self._waits, self._first_step, self._effects, handlers, lambda: me.tallies
@@ -156,6 +164,16 @@ class Carried:
                 stale = (x for x in writers if self._effects.deciders[x.rpartition(".")[2]])
                 lacking += (OLDER + listed([name]) for name in stale)
             self.lost |= dict.fromkeys(lacking[:MOST_NAMED], ALL_STEPS)
+
+    def _add_reached(self, reached: Reached, sampler: Sampler) -> dict[str, Root]:
+        """Returns all roots. These come last, so that they change the path of no other data."""
+        paths = [(value, known.path) for value, known in reached]
+        more = find_reached(paths, self._held.values(), sampler.saved)
+        self._held = self._held | more
+        roots, covered = find_roots(self._relative, self._held)
+        self._census.roots |= {key: Known((key,), kind) for key, kind in more.items()}
+        self._census.take([(roots[x].value, self._census.roots[x]) for x in more], sampler, covered)
+        return roots
 
     def _note_import(self, name: str, module: ModuleType) -> None:
         """Any thread may call it, so it does not read the state."""

@@ -39,7 +39,7 @@ from samestep.state.outside.parts.base import (
     Kind,
     Parts,
 )
-from samestep.state.outside.parts.held import is_held
+from samestep.state.outside.parts.held import is_held, is_reached
 from samestep.state.outside.parts.tables import Cells
 from samestep.state.outside.plain import Node
 from samestep.state.outside.roots import Root
@@ -136,6 +136,7 @@ class Search:
         self._changed: deque[tuple[Visit, Parts, dict[str, Any]]] = deque()
         self._todo: deque[Visit] = deque()
         self._reached: set[Known] = set()
+        self._handles: list[Change] = []  # What a library's object has gained, and is no data.
         self._arrays: list[Any] = []  # Those that the program had when its loop began.
 
     def run(self, roots: dict[str, Root], covered: set[int], read: Reads | None = None) -> None:
@@ -153,6 +154,9 @@ class Search:
                 *self._changed.popleft()
             )
         self._census.forget_all_but(self._reached)
+        # A new process gets its own handles, unless restored data could say that it has them.
+        changed = {each.path[0] for each in (*self.changes, *self.refused) if not each.is_quiet}
+        self.refused += (each for each in self._handles if each.path[0] in changed)
 
     def hosts(self) -> Hosts:
         """The views that it has saved as copies. A search that is given them keeps them views."""
@@ -236,7 +240,7 @@ class Search:
 
     def _save(self, visit: Visit, parts: Parts, changed: dict[str, Any]) -> None:
         value, known, title = visit
-        saved, refused = {}, []
+        saved, refused = {}, list[Change]()
         for key, item in changed.items():
             change = Change(title.of(key), known.path, key, None, key in parts.quiet, known.is_late)
             change.was_there = has_place(value, known, key)
@@ -255,7 +259,8 @@ class Search:
                 is_after = getattr(known.kind, "has_left", False) and type(value) is FrameType
                 is_after = is_after and key not in {*known.marks, *known.carried}
                 if not (change.is_quiet or is_after or is_the_jobs(item, self._covered)):
-                    refused.append(change)
+                    is_gained = is_reached(known.path) and known.marks.get(key, [None]) == [None]
+                    (self._handles if is_gained else refused).append(change)
                 continue
             change.base = self._bases.of(value, known, key) if self._whole else None
             if known.marks.get(key) == [None]:

@@ -1,7 +1,7 @@
-"""What the program's running code names and a library holds: objects, dicts and descriptors.
+"""What the program has and a library holds: objects, dicts and descriptors.
 
-An object counts if that code, or a function or a method to which it leads, names one of its
-methods, and it was all data when the loop began.
+An object counts if a variable leads to it, and it was all data when the loop began. One that the
+code names with a method is filed under that name, as stored checkpoints have it.
 A progress bar, a figure or a client holds more than data, and belongs to its process.
 See journal/bugs/unseen-data-lost-at-resume.md.
 """
@@ -13,10 +13,10 @@ import re
 import stat
 import sys
 import weakref
-from collections.abc import Callable, Collection, Iterator, MutableMapping
+from collections.abc import Callable, Collection, Iterable, Iterator, MutableMapping
 from contextlib import suppress
 from enum import Enum
-from functools import cached_property, partial
+from functools import cached_property, lru_cache, partial
 from inspect import getattr_static, isroutine
 from itertools import islice, pairwise
 from re import Pattern
@@ -28,7 +28,7 @@ from types import (
     ModuleType,
     SimpleNamespace,
 )
-from typing import Any
+from typing import Any, cast
 
 import msgspec
 
@@ -47,7 +47,8 @@ from samestep.state.outside.parts.tables import is_table
 from samestep.state.outside.plain import NOT_PLAIN, plain_node
 from samestep.state.outside.saved import Saved
 
-_HELD = "held "  # The keys of these roots begin so.
+_HELD = "held "  # The keys of these roots begin so,
+_REACHED = f"{_HELD}by reach "  # and these are of the objects that no source names.
 NATIVE = "(native)"
 _MOST_VALUES = 2000
 _FILLED_BY_READS = "_flags_cache"  # OmegaConf computes it again from its other attributes.
@@ -70,7 +71,7 @@ class Named(Kind):
 
     def __init__(self, depth: int, name: Dotted, first: Any) -> None:
         self.name, self._depth, self._identity = name, depth, _identity(first)
-        self._first: weakref.ref[Any] | None = None  # A new object may get its address.
+        self._first: Callable[[], Any] | None = None  # A new object may get its address.
         with suppress(TypeError):
             self._first = weakref.ref(first)
 
@@ -184,15 +185,26 @@ def _is_advanced_by_hand(value: Any) -> bool:
 class Object(Named):
     """Its parts are its attributes, and those of the objects that it began with."""
 
-    def __init__(self, depth: int, name: Dotted, first: Any) -> None:
+    def __init__(
+        self, depth: int, name: Dotted, first: Any, skips: Callable[[Any], bool] = lambda _: False
+    ) -> None:
         super().__init__(depth, name, first)
         todo, seen = [("", first)], {id(first)}
         for prefix, owner in todo:
             for key, item in _members(owner):
-                if _is_object(item) and id(item) not in seen:
+                if _is_object(item) and id(item) not in seen and not skips(item):
                     seen.add(id(item))
                     todo.append((f"{prefix}{key}.", item))
         self._inner = {prefix: _identity(owner) for prefix, owner in todo}
+
+    def find(self, stack: Stack) -> Any:
+        """It goes on counting wherever the program moves it."""
+        if self._first is None:
+            return super().find(stack)
+        return ABSENT if (found := self._first()) is None else found
+
+    def addresses(self) -> set[int]:
+        return {address for _, address in self._inner.values()}
 
     def read(self, value: Stack, saved: Saved) -> Parts:
         found, caches = {}, []
@@ -218,6 +230,44 @@ class Object(Named):
             inner = ((f"{prefix}{name}.", x) for name, x in _members(owner))
             todo += [(key, item) for key, item in inner if self._inner.get(key) == _identity(item)]
         return dict(todo)
+
+
+class Unnamed(Object):
+    """No name leads to it, so it is kept alive if it can have no weak reference."""
+
+    def __init__(self, name: Dotted, first: Any, skips: Callable[[Any], bool]) -> None:
+        super().__init__(0, name, first, skips)
+        self._first = self._first or (lambda: first)
+
+
+def find_reached(
+    values: list[tuple[Any, tuple[str | int, ...]]], held: Iterable[Named], saved: Saved
+) -> dict[str, Named]:
+    """Of these values, each with its path, the library's objects for which nothing else answers.
+
+    An adapter does for what it holds, as the Trainer does for its state and its callbacks.
+    """
+    adapters = (Object(0, (), x) for x, _ in values if _is_an_adapter(cast(Any, type(x))))
+    taken = set[int]().union(*(x.addresses() for x in (*held, *adapters) if isinstance(x, Object)))
+
+    def skips(value: Any) -> bool:
+        return id(value) in taken or saved.has(value) or _is_set_by_any_call(value)
+
+    objects = ((x, path) for x, path in values if _is_object(x) and not skips(x))
+    chosen = [(x, path) for x, path in objects if _is_all_data(x, skips)]
+    taken.update(id(value) for value, _ in chosen)  # Each may outlive another that holds it.
+    found: dict[str, Named] = {}
+    for value, path in chosen:
+        name = tuple(x for x in map(str, path[1:]) if x.isidentifier())
+        kind = Unnamed(name or (type(value).__name__,), value, skips)
+        found[f"{_REACHED}{type(value).__name__} {path!a}"] = kind
+        taken.update(kind.addresses())
+    return found
+
+
+@lru_cache(4096)
+def _is_an_adapter(kind: type) -> bool:
+    return any(str(each.__module__).startswith("samestep.") for each in kind.__mro__)
 
 
 def _is_filled_by_reads(owner: Any, name: str) -> bool:
@@ -274,6 +324,10 @@ def _is_set_by_any_call(value: Any) -> bool:
 
 def is_held(path: tuple[str | int, ...]) -> bool:
     return str(path[0]).startswith(_HELD)
+
+
+def is_reached(path: tuple[str | int, ...]) -> bool:
+    return str(path[0]).startswith(_REACHED)
 
 
 def without_settings(state: Any) -> Any:
@@ -384,13 +438,15 @@ def _is_object(value: Any) -> bool:
     return native_base(type(value)) is object or _has_native_state(value)
 
 
-def _is_all_data(value: Any) -> bool:
+def _is_all_data(value: Any, skips: Callable[[Any], bool] = lambda _: False) -> bool:
     """It judges a container by its ends."""
     todo, seen = [value], set[int]()
     for each in islice(todo, _MOST_VALUES):
         if id(each) in seen or plain_node(each) is not NOT_PLAIN or is_a(each, _CONSTANTS):
             continue
         seen.add(id(each))
+        if _is_object(each) and skips(each):
+            continue
         if is_a(each, BASES):
             todo += Items(each).ends()
         elif type(each) is partial:
