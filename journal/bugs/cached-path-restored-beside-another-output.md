@@ -11,11 +11,12 @@ In the same job, that holds only for an argument, a variable of the environment,
 
 **Cost.** The refusal comes at the write, which may be after the loop. It also meets a job whose script for a cluster gives each launch another output.
 
-**What is left.** A write by a subprocess or by native code other than PyTorch's and safetensors' is not heard.
+**What is left.** A write by native code other than PyTorch's and safetensors' is not heard. Nor is one by a command that learns the path from a file or a pipe.
 In the same job, an output that is computed from a number in a file, or comes from a file that is no input, is not told from one that is named by the time or by chance. To refuse those would end a job at its first fault.
 
-**An attempt that failed.** It refused each command of `os.system` or `subprocess` that names such a path, and was run with a fork and a resume of six programs.
-It stopped two of the three that write there, and missed one that gives the path in the environment. But it also ended all three that only read, with `cp`, `tar` and `sha256sum`, which are right without it.
-A command does not show whether it reads a path or writes it. No fix has been tried for native code, or for a number in a file.
+**Commands.** A command does not show whether it reads a path or writes it, so none may be given such a path: in its words, as its folder, or in its environment.
+A first attempt was dropped, since it missed the environment, and ended three programs that only read, with `cp`, `tar` and `sha256sum`. That price is now paid, since a refusal is loud and the write was not. A read in Python still works.
+
+**An attempt that failed.** A design review refused every former path at the restore, which would cover native code too. It stopped forks that only read their parent's best model. No refusal is known that spares those.
 
 **Test.** `tests/state/test_made_texts.py`, and an expected failure in `tests/open/test_misjudged_data.py`.

@@ -10,4 +10,4 @@
 
 **Test.** `test_a_new_rank_does_not_get_the_writer_that_the_first_made_behind_a_flag`.
 
-**Cost.** That refusal of a correct program is open again. [A related case](new-rank-takes-a-listed-path.md) is older, and still wrong.
+**Cost.** That refusal of a correct program is open again. [A related case](new-rank-takes-a-listed-path.md) is refused too.

@@ -1,11 +1,15 @@
-# A new rank takes rank 0's path from a list (open)
+# A new rank took rank 0's path from a list
 
 **Found by** an independent test of recent fixes, on real processes.
 
-**How it shows.** The loop has `if not files: path = f"pred-{job.rank}.txt"; files.append(path)`, and writes to `files[0]`. The job stops with one worker and resumes with two. It exits 0, and rank 1 writes to `pred-0.txt`.
+**How it showed.** The loop has `if not files: path = f"pred-{job.rank}.txt"; files.append(path)`, and writes to `files[0]`. The job stopped with one worker and resumed with two. It exited 0, and rank 1 wrote to `pred-0.txt`.
 
-**Cause,** from reading. With one worker, nothing shows which carried values depend on the rank. [The search for cached paths](new-rank-takes-path-behind-hasattr.md) looks only at values that are themselves texts, so the list counts as common data.
+**Cause.** With one worker, nothing shows which carried values depend on the rank. [The search for cached paths](new-rank-takes-path-behind-hasattr.md) looked in the source, and only at values that are themselves texts.
 
-**No fix was tried.** It was found just before the release.
+**Fix.** A new rank is refused any data of a lone rank that has a word or a path with a `0`, at any depth. That replaces the reading of the source. A `0` does not count if it lies in one of the new process's own settings, or in a text that the same part began with.
 
-**Test.** An expected failure in `tests/open/test_grown_paths.py`.
+**Cost.** One worker that carries `"best-100.pt"` needs `--recover origin` to grow. Counting only numbers that are all zeros would spare it, but would miss `f"{step}{rank}"`, which the source had shown.
+
+**What no such rule sees** is a text that is made from `rank + 1`, or a dict's key.
+
+**Test.** `test_a_new_rank_does_not_write_to_the_path_that_the_first_has_listed`, and the two before it in `tests/state/test_made_texts.py`.

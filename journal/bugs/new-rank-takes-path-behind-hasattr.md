@@ -10,4 +10,4 @@
 
 **Tests.** `test_a_job_that_has_grown_writes_a_file_for_each_rank`, and those before it in `tests/state/test_made_texts.py`.
 
-**Cost.** That growth needs `--recover origin`, even if the test would have held again. A rank that reaches the path under another name, or through a function, is still not seen.
+**Cost.** That growth needs `--recover origin`, even if the test would have held again. That refusal now goes [by the value alone](new-rank-takes-a-listed-path.md).

@@ -1,12 +1,13 @@
-# A new rank lacks a common list if each rank holds another item of it (open)
+# A new rank lacked a common list if each rank held another item of it
 
 **Found by** listing what the fix of [`shared-item-withholds-its-list`](shared-item-withholds-its-list.md) had left.
 
-**How it shows.** All ranks have an equal list of arrays, and each has a variable that holds another item. A new rank begins the list afresh, says that ranks differ in it, and goes on.
-By a reading of the code, the same holds if all ranks hold one item, and one rank also holds another.
+**How it showed.** All ranks have an equal list of arrays, and each has a variable that holds another item. A new rank began the list afresh, said that ranks differ in it, and went on.
 
 **Cause.** Every rank's list then refers to one of its variables, so no rank has a copy that stands alone.
 
-**Attempts.** The fix only chooses among the ranks' copies. To write a new one, with the references in it numbered anew, has not been tried.
+**Fix.** Such data is compared with its references written out. If all ranks have it alike, the new rank names it as lost, so the job replays from step 0 or exits 2. A cache of the step function's may still begin afresh.
 
-**Test.** An expected failure in `tests/open/test_detached_views.py`.
+**Not built.** A copy that stands alone could be written for the new rank. But nothing says which item its variable should share.
+
+**Test.** `tests/state/test_split_sharing.py`, also on real processes.

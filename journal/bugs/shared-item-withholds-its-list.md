@@ -10,6 +10,6 @@
 
 **Cost.** A new rank then decodes all ranks' data at once, and walks it. That was not timed.
 
-**What is left** is [a list for which no rank has such a copy](shared-item-withholds-its-list-rest.md).
+[A list for which no rank has such a copy](shared-item-withholds-its-list-rest.md) is named instead.
 
 **Tests.** `test_a_new_rank_gets_a_list_of_which_rank_0_holds_an_item` and `test_a_new_rank_gets_a_list_that_is_common_though_one_rank_holds_an_item`.

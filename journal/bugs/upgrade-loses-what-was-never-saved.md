@@ -1,11 +1,13 @@
-# An upgrade loses some data that 0.5.0 never saved (open)
+# An upgrade loses some data that 0.5.0 never saved
 
-**Found by** an independent test of carried data.
+Narrowed. **Found by** an independent test of carried data.
 
-**How it shows.** A long job of 0.5.0 resumes with exit 0, but without what its passes wrote to an anonymous `mmap`, an SQLite database in memory, its own log handler, or a table under another name. 0.5.0's own resume lost those too.
+**How it shows.** A long job of 0.5.0 resumed with exit 0, but without what its passes wrote to an anonymous `mmap`, an SQLite database in memory, its own log handler, or a table under another name. 0.5.0's own resume lost those too.
 
 **Cause.** That checkpoint has no trace of such data, and [only some writes](upgrade-empties-a-dataframe.md) are sought in the source.
 
-**Why it is open.** No fix was tried for these kinds.
+**Fix.** The first three kinds are rare, so a checkpoint of 0.5.0 lacks any that the program has, written or not. One that lies in a file, and a handler that keeps nothing, are spared. The leader knows from the ledger which release wrote a checkpoint, so later ones are not refused.
 
-**Test.** An expected failure in `tests/state/test_older_carried_data.py`.
+**What is left.** A table that is written under another name. The same rule would refuse each job that reads its data set from a DataFrame.
+
+**Test.** `test_so_is_any_data_of_a_kind_that_it_never_saved`, and the expected failure after it, in `tests/state/test_older_carried_data.py`.

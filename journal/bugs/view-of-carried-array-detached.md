@@ -17,6 +17,6 @@ Addresses also show the views that name no such base, as after `reshape`, `detac
 **Cost.** Three new kinds of node. A checkpoint with such a view takes two searches: 0.30 s of CPU for 0.29 s, with 64 MB. These are single runs on a busy host.
 None of it has run on a GPU.
 
-**What is left** is [two kinds of view of objects](view-of-carried-array-detached-rest.md).
+[Two kinds of view of objects](view-of-carried-array-detached-rest.md) are named instead.
 
 **Tests.** `tests/interface/test_carried_arrays.py`, and the views in `tests/state/test_whole_restore.py`.

@@ -29,19 +29,3 @@ def test_a_job_grows_if_each_pass_makes_its_path_behind_a_setting(shell):
     expect(code == 0)
     made = {f"pred-{rank}-{n}" for rank in (0, 1) for n in range(6 * rank, 12)}
     assert {each.name for each in shell.folder.glob("pred-*")} >= made
-
-
-@open_bug("new-rank-takes-a-listed-path")
-def test_a_new_rank_does_not_write_to_the_path_that_the_first_has_listed(shell):
-    loop = """
-    if not files:
-        path = f"pred-{job.rank}.txt"
-        files.append(path)
-    with open(files[0], "a") as file:
-        file.write(str(job.rank))
-    """
-    write(shell, before="files, path = [], None", loop=loop)
-    run(shell, "--until", 6, workers=1, code=75)
-    grown = shell.start("run", "--dir", "run", "--coordinators", 1, "--workers", 2, "train.py")
-    assert grown.process.wait() in (0, 2), grown.err
-    expect("1" not in (shell.folder / "pred-0.txt").read_text())

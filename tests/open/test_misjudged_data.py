@@ -13,8 +13,9 @@ __all__ = ["program"]
 
 @open_bug("cached-path-restored-beside-another-output")
 @pytest.mark.slow
-def test_a_subprocess_of_a_job_with_another_output_does_not_write_to_the_old(shell):
-    before, after = "out, path = open('out').read(), None", "os.system(f'touch {path}')"
+def test_native_code_of_a_job_with_another_output_does_not_write_to_the_old(shell):
+    before = "import ctypes; out, path = open('out').read(), None"
+    after = "ctypes.CDLL(None).creat(path.encode(), 0o600)"
     write(shell, before=before, loop="path = path or out + '.txt'", after=after)
     (shell.folder / "out").write_text("former")
     run(shell, "--until", 6, workers=1, code=75)

@@ -30,11 +30,13 @@ def note(run, text, parent, is_given_data, error=None):
     """A program that is resumed as another rank, size, job or text counts as another program."""
     run.text, run.unbroken = text, parent.unbroken if parent else run.seen
     place = run.rank, run.size, run.job, run.unseeded, is_given_data and len(run.saved)
-    if error is not None:
+    if hasattr(run, "carried") and run.carried.lost:  # A job would have stopped there.
+        verdict = REFUSED
+    elif error is not None:
         verdict = REFUSED if type(error).__module__.startswith("samestep") else RAISES
     elif not hasattr(run, "carried"):
         return
-    elif run.carried.lost or any(run.unsaved.values()):
+    elif any(run.unsaved.values()):
         verdict = REFUSED
     elif not parent:
         verdict = UNNAMED

@@ -6,7 +6,7 @@ import pytest
 
 from tests.interface.small_jobs import result, run, write
 from tests.open.expected import expect, open_bug
-from tests.state.test_restored_data import program
+from tests.state.test_restored_data import holds_nothing, program
 
 __all__ = ["program"]
 
@@ -159,7 +159,7 @@ def test_it_is_named_only_if_a_pass_changes_it(program, case):
     before, change = NAMED[case]
     require_libraries(before)
     assert {"x", "the place in `x`"} & {*program.write(before, change).run().carried.unsaved}
-    assert program.write(f"{before}\nn = 0; {change}", "see(type(x))").run().data[8] == b""
+    assert holds_nothing(program.write(f"{before}\nn = 0; {change}", "see(type(x))").run().data[8])
 
 
 @pytest.mark.slow
@@ -201,7 +201,7 @@ IN_FILE = "import mmap; f = open('f', 'w+b'); f.truncate(9); x = mmap.mmap(f.fil
 )
 def test_output_or_a_read_carries_nothing(program, before, inside):
     require_libraries(before)
-    assert program.write(before, inside).run().data[8] == b""
+    assert holds_nothing(program.write(before, inside).run().data[8])
 
 
 GRAPH = """import networkx

@@ -1,11 +1,15 @@
 """A fork with another output is not given a path that leads to its parent's."""
 
 import os
+from contextlib import nullcontext
 from importlib.util import find_spec
+from pathlib import Path
 
 import pytest
 
-from samestep.state.outside.former_paths import FormerPaths
+from samestep.core.errors import UsageError
+from samestep.state.outside.former_outputs import FormerOutputs
+from samestep.state.outside.former_paths import FormerPath, FormerPaths
 from tests.interface.small_jobs import run, write
 from tests.state.test_restored_data import program
 
@@ -127,6 +131,7 @@ APPEND = "open(path, 'a').write('.')"
         ("fork", "--out", "old", "new", "step.number < 1", "os.replace('spare', path)"),
         ("fork", "--out", "old", "new", "step.number < 1", "import torch; torch.save(1, path)"),
         ("fork", "--epochs", 2, 4, "step.number % 100 == 0", APPEND),
+        ("run", "--out", "old", "new", "path is None", "os.system(f'touch {path}')"),
     ],
 )
 def test_nothing_is_written_to_the_path_of_a_former_setting(
@@ -150,6 +155,7 @@ def test_nothing_is_written_to_the_path_of_a_former_setting(
         ("fork", "--out", "old", "new", "open(path).read()"),
         ("run", "--out", "old", "new", "os.remove(path)"),
         ("run", "--epochs", 2, 4, APPEND),
+        ("fork", "--out", "old", "new", "assert not os.system(f'touch best-{out} {path}er')"),
     ],
 )
 def test_a_former_settings_path_may_still_be_used(shell, folder, option, old, new, after):
@@ -158,13 +164,84 @@ def test_a_former_settings_path_may_still_be_used(shell, folder, option, old, ne
     assert _run_with(shell, folder, option, new).process.returncode == 0
 
 
-def test_a_new_rank_makes_its_own_path(program):
-    inside = (
-        "if not path: path = f'log-{job.rank}.txt'\nif n == 0: best = f'best-{n}'\nsee(path, best)"
-    )
-    alone = program.write("path = best = ''", inside).run()
+@pytest.mark.parametrize(
+    ("command", "is_refused"),
+    [
+        ("tar cf old/best x", True),
+        ("cp x ./old/best", True),
+        ("cc -oold/best x.c", True),
+        ("cp x $PWD/old/best/weights", True),
+        (["convert", "--to=old/best"], True),
+        (["cp", "x", Path("old/best").absolute()], True),
+        ({"TO": "old/best"}, True),
+        ("cp x new/best", False),
+        ("cp x new/old/best", False),
+        ("cp x old/best-of-all bold/best", False),
+        ("git rev-parse HEAD", False),
+    ],
+)
+def test_no_command_is_given_the_path_of_a_former_setting(command, is_refused):
+    outputs = FormerOutputs({"old/best": FormerPath("path", "new", True)})
+    with pytest.raises(UsageError, match="`path` holds") if is_refused else nullcontext():
+        outputs._hear_command("subprocess.Popen", (command, None))
+
+
+@pytest.mark.parametrize(
+    "keep",
+    [
+        "x.append(path)",
+        "x.append({'file': [pathlib.Path(path)]})",
+        "x.append(types.SimpleNamespace(file=path))",
+        "x.append(f'my runs/{n + 1}{job.rank}')",
+        "x.append(paths[job.rank])",
+    ],
+)
+def test_a_lone_ranks_path_is_given_to_no_new_rank_wherever_it_lies(program, keep):
+    inside = f"path = f'pred-{{job.rank}}'\nif not x: {keep}\nsee(x)"
+    alone = program.write("x, paths = [], ['a0', 'a1']", inside).run()
+    assert list(program.run(alone, 3, rank=1, size=2).carried.lost) == ["x"]
+    assert program.run(alone, 3, rank=0, size=2).seen[8] == alone.seen[8]
+
+
+@pytest.mark.parametrize(
+    ("before", "inside"),
+    [
+        ("x = [f'shard-{k}0.tar' for k in range(20)]", "x.pop()"),
+        ("out, x = 'runs/2030', []", "x.append(f'{out}/best.pt')"),
+        ("x = []", "x.append({'top10': n / 10, 'note': f'loss {n / 10}'})"),
+    ],
+)
+def test_a_new_rank_gets_a_zero_that_no_rank_has_made(program, before, inside):
+    alone = program.write(before, f"{inside}; see(x)").run()
     new = program.run(alone, 3, rank=1, size=2)
-    assert new.seen[8] == [repr(("log-1.txt", "best-0"))] and not new.carried.lost
+    assert new.seen[8] == alone.seen[8] and not new.carried.lost
+
+
+@pytest.mark.slow
+def test_a_new_rank_does_not_write_to_the_path_that_the_first_has_listed(shell):
+    loop = """
+    if not files:
+        path = f"pred-{job.rank}.txt"
+        files.append(path)
+    with open(files[0], "a") as file:
+        file.write(str(job.rank))
+    """
+    write(shell, before="files, path = [], None", loop=loop)
+    run(shell, "--until", 6, workers=1, code=75)
+    assert "`files`" in run(shell, workers=2, code=2).err
+    run(shell, "--recover", "origin", workers=2)
+    for rank in "01":
+        assert set((shell.folder / f"pred-{rank}.txt").read_text()) == {rank}
+
+
+@pytest.mark.parametrize("step", [0, 1])
+def test_a_new_rank_makes_its_own_path(program, step):
+    """Nothing shows that the 0 in the other path is a step's."""
+    inside = f"if not path: path = f'log-{{job.rank}}.txt'\nif n == {step}: best = f'best-{{n}}'"
+    alone = program.write("path = best = ''", f"{inside}\nsee(path, best)").run()
+    new = program.run(alone, 3, rank=1, size=2)
+    assert new.seen[8] == [repr(("log-1.txt", f"best-{step}"))]
+    assert list(new.carried.lost) == ["best"] * (step == 0)
 
 
 @pytest.mark.parametrize(

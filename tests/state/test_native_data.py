@@ -10,7 +10,7 @@ from samestep.state.outside.parts import transactions
 from tests.interface.small_jobs import result, run, write
 from tests.open.test_shrinks import AS_IF_LONG
 from tests.state.test_older_carried_data import programs_sources
-from tests.state.test_restored_data import program
+from tests.state.test_restored_data import holds_nothing, program
 
 __all__ = ["program"]
 
@@ -127,7 +127,7 @@ def test_it_is_named_only_if_a_pass_changes_it(program, case):
     before, change = NAMED[case]
     require_libraries(before)
     assert program.write(before, change).run().carried.unsaved == ("x",)
-    assert program.write(f"{before}; n = 0; {change}", "see(type(x))").run().data[8] == b""
+    assert holds_nothing(program.write(f"{before}; n = 0; {change}", "see(type(x))").run().data[8])
 
 
 @pytest.mark.slow
@@ -155,7 +155,7 @@ def test_a_long_job_does_not_resume_with_half_a_hash(shell):
 )
 def test_a_file_or_a_read_carries_nothing(program, before, inside):
     require_libraries(before)
-    assert program.write(before, inside).run().data[8] == b""
+    assert holds_nothing(program.write(before, inside).run().data[8])
 
 
 def test_a_restored_database_equals_that_of_a_rank_that_went_on(program):

@@ -78,11 +78,53 @@ def test_a_write_that_it_could_not_see_is_named(program, monkeypatch, before, in
     assert not program.run(unbroken, 3).carried.lost
 
 
+HANDLER = """import logging
+class Keep(logging.Handler):
+    def __init__(self): super().__init__(); self.rows = []
+    def emit(self, record): self.rows.append(record.msg)
+x = Keep()
+"""
+DATABASE = "import sqlite3; x = sqlite3.connect({!r})\n"
+DATABASE += "x.execute('create table if not exists t (k)')"
+IN_FILE = "import mmap; f = open('f', 'w+b'); f.truncate(9); x = mmap.mmap(f.fileno(), 9)"
+ECHO = "import logging\nclass Echo(logging.StreamHandler): pass\nx = Echo()"
+INSERT = "x.execute('insert into t values (1)'); x.commit()"
+
+
+@pytest.mark.filterwarnings("ignore::ResourceWarning")
+@pytest.mark.parametrize(
+    ("before", "inside", "is_lost"),
+    [
+        ("import mmap; x = mmap.mmap(-1, 9)", "x[n] = 1; see(x[:])", True),
+        (DATABASE.format(":memory:"), INSERT, True),
+        (HANDLER, "x.handle(logging.makeLogRecord({'msg': n}))", True),
+        (DATABASE.format("file"), INSERT, False),
+        (IN_FILE, "x[n] = 1", False),
+        (ECHO, "see(x.level)", False),
+    ],
+)
+def test_so_is_any_data_of_a_kind_that_it_never_saved(program, before, inside, is_lost):
+    unbroken = program.write(before, inside).run()
+    assert not program.run(unbroken, 3).carried.lost
+    assert list(program.run(unbroken, 3, saved=[]).carried.lost) == [f"{OLDER}`x`"] * is_lost
+
+
 @open_bug("upgrade-loses-what-was-never-saved")
-def test_so_is_a_write_to_an_anonymous_mapping(program):
-    unbroken = program.write("import mmap; x = mmap.mmap(-1, 9)", "x[n] = 1; see(x[:])").run()
+def test_so_is_a_write_to_a_table_under_another_name(program, monkeypatch):
+    pytest.importorskip("pandas")
+    monkeypatch.setattr("samestep.state.outside.older.own_sources", programs_sources)
+    unbroken = program.write(TABLE, "for y in [x]: y.loc[len(y)] = [n, n]\nsee(len(x))").run()
     assert not program.run(unbroken, 3).carried.lost
     expect(bool(program.run(unbroken, 3, saved=[]).carried.lost))
+
+
+@pytest.mark.slow
+def test_a_later_versions_long_job_may_have_such_a_kind_and_carry_nothing(shell):
+    write(shell, before="import mmap; x = mmap.mmap(-1, 9)", loop="state['w'] += x[0]")
+    options = "run", "--dir", "run", "--coordinators", 1, "--workers", 2
+    as_if_long = sys.executable, "-c", AS_IF_LONG
+    shell.run(*options, "--until", 7, "train.py", program=as_if_long, code=75)
+    shell.run(*options, "train.py", program=as_if_long)
 
 
 @pytest.mark.slow

@@ -18,6 +18,7 @@ from samestep.core.carried import ALL_STEPS, MADE, READ
 from samestep.core.errors import DataError
 from samestep.state.outside.carried import Carried
 from samestep.state.outside.preamble import Preamble
+from samestep.state.outside.restoring import read_load
 from samestep.state.state import State
 from samestep.worker.function_digests import reached_by
 from tests.ratchet import verdicts
@@ -111,6 +112,12 @@ class Program:
             last = self.run(last, first)
             assert (last.carried.lost, last.carried.unsaved) == ({}, ())
             assert last.seen == {n: x for n, x in unbroken.seen.items() if n >= first}
+
+
+def holds_nothing(data):
+    """It may still say which version has saved it."""
+    load = read_load(data)
+    return not (load.since or load.changes or load.unsaved or load.left)
 
 
 @pytest.fixture(params=["script", "function"])

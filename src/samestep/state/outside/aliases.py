@@ -17,21 +17,31 @@ from samestep.state.outside.plain import Node
 _Place = tuple[str, int]  # A change's label, and the number of an object in it.
 
 
-def alike_but_for_aliases(ranks: list[list[Change]], agreed: Collection[str]) -> list[Change]:
-    """Of each such name beside the `agreed`, one rank's changes, which refer to no other name's."""
+def alike_but_for_aliases(
+    ranks: list[list[Change]], agreed: Collection[str]
+) -> tuple[list[Change], list[str]]:
+    """Of each such name beside the `agreed`, one rank's changes, which refer to no other name's.
+
+    It also returns the names of which no rank has such changes. A cache is not among them.
+    """
     links = [_links(changes) for changes in ranks]
     # Ranks number the objects in these differently, so a reference to one could miss.
     needed = {inner for outer, inner in links[0] if outer in agreed}
     referring = [{outer for outer, _ in each} for each in links]
-    names = set().union(*referring).difference(agreed, needed, set.intersection(*referring))
+    names, bound = set().union(*referring).difference(agreed), set.intersection(*referring) | needed
     objects = [_objects(changes) for changes in ranks] if names else []
     found: list[Change] = []
+    withheld: list[str] = []
     for name in sorted(names):
         parts = [[x for x in changes if x.name == name] for changes in ranks]
         with suppress(RecursionError):  # A chain of references may be longer than any one node.
-            if len(set(map(_written_out, parts, objects))) == 1:
+            if len(set(map(_written_out, parts, objects))) > 1:
+                continue
+            if name not in bound:
                 found += parts[[name in each for each in referring].index(False)]
-    return found
+            elif not all(each.is_bodys or each.is_quiet for each in parts[0]):
+                withheld.append(name)
+    return found, withheld
 
 
 def unplaced(node: Node) -> Node:

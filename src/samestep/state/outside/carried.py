@@ -47,7 +47,7 @@ from samestep.state.outside.judge import Judge
 from samestep.state.outside.kinds import is_a
 from samestep.state.outside.links import Links, as_text
 from samestep.state.outside.loop_places import places_of_loop
-from samestep.state.outside.made_texts import MadeTexts, made_for_one_rank, made_once_for_one_rank
+from samestep.state.outside.made_texts import MadeTexts, made_for_one_rank
 from samestep.state.outside.parts import running
 from samestep.state.outside.parts.base import Elements
 from samestep.state.outside.parts.handlers import Handler
@@ -144,6 +144,7 @@ class Carried:
         reached = self._census.take([(roots[x].value, known[x]) for x in roots], sampler, covered)
         self._links = Links(self._census, reached, [*firsts, *sampler.saved.by_name.values()])
         self._unseen_by_older = older.unseen(self._waits, self._census) if IS_KNOWN else []
+        self._unseen_by_older += older.never_saved(reached, sampler)
         self._texts = MadeTexts(self._census, job, inputs)
         roots = self._add_reached(reached, sampler)
         me = weakref.proxy(self)
@@ -401,7 +402,8 @@ class Carried:
         if not IS_KNOWN:
             self.lost = {UNKNOWN_PYTHON: ALL_STEPS} if any(map(is_load, filter(None, data))) else {}
             return
-        if share.common and len(data) == 1:  # One rank agrees with itself on everything.
+        is_of_one = bool(share.common) and len(data) == 1
+        if is_of_one:  # One rank agrees with itself on everything.
             share = share.without(made_for_one_rank(share.common))
         self._borrowed = dict.fromkeys(share.borrowed)
         restore = Restore(self._census, roots, saved, self._first_step.may_bound, self._texts.fit)
@@ -421,15 +423,15 @@ class Carried:
         for each in (x for x in changes if type(x.node) is float and x.key == x.word):
             each.node = time.monotonic() if self._timings.is_reading(each.name) else each.node
         restore.prepare(changes, is_edited=is_edited)
+        if is_of_one:
+            restore.refuse_new(partial(self._texts.maybe_of_rank_0, saved=saved))
         failed = [each for each in changes if each.name in restore.failed]
         restore.leave_out(_names(self._judge.caches_with(failed, changes)))
         restore.apply()
         FormerOutputs(self._texts.former.found).watch()
         if not self._judge.waits_as(given):
             restore.failed.add(WAIT)
-        restore.failed |= self._taken_over(data, share.afresh, rank)
-        if share.common and len(data) == 1:
-            restore.failed |= made_once_for_one_rank(share.common)
+        restore.failed |= self._taken_over(data, share.afresh, rank).union(share.withheld)
         other = self._preamble.compare([*share.own, *share.common]) if self._preamble else ()
         stale = {MADE + name for name in other}
         lost = dict.fromkeys(sorted({*restore.failed, *share.unsaved, *stale}), ALL_STEPS)

@@ -42,7 +42,7 @@ from samestep.state.outside.parts.tables import Cells, parts_of_table
 from samestep.state.outside.plain import AS_THEY_ARE, NOT_PLAIN, Node, dtype_node, plain_node
 from samestep.state.outside.recipes import STEP, recipe_of
 from samestep.state.outside.samples import Sampler
-from samestep.state.outside.views import Hosts, Memory
+from samestep.state.outside.views import DETACHED, Hosts, Memory
 from samestep.state.tensors import imported_torch
 
 NATIVE_BASES: tuple[Any, ...] = defaultdict, *BASES, SimpleNamespace, object
@@ -306,6 +306,8 @@ class Encoder:
         if view := self._view(value, array if is_tensor else value):
             return view
         host, _ = self._hosts.get(id(value), (None, None))
+        if host is DETACHED:
+            raise CannotSave
         if host is None or type(host) is Memory:
             return self._copy(value, array, host)
         known = self._census.find(host, self._saved)

@@ -12,16 +12,18 @@ from collections.abc import Iterable, Iterator, Sequence
 from functools import cached_property
 from itertools import islice, pairwise
 from pathlib import PurePath
+from types import ModuleType
 from typing import Any
 
 from samestep.core.entries import digest_of
-from samestep.state.outside.census import Census
+from samestep.state.outside.census import Census, has_identity
 from samestep.state.outside.changes import Change, Search
 from samestep.state.outside.former_paths import NAMES_A_RUN, FormerPaths
-from samestep.state.outside.kinds import is_a
+from samestep.state.outside.kinds import attributes_of, is_a
 from samestep.state.outside.parts.base import BASES, Items
 from samestep.state.outside.plain import plain_value
 from samestep.state.outside.relative import own_sources, scopes_in, word_of
+from samestep.state.outside.saved import Saved
 
 _LONGEST, _MOST_SETTINGS = 300, 2000
 _VARIABLE = re.compile(r"""(?:environ(?:\.get)?|getenv)[(\[]["'](\w+)""")
@@ -33,7 +35,7 @@ class MadeTexts:
     """Make it when the loop begins. `job` is the job's id, which a fork does not inherit."""
 
     def __init__(self, census: Census, job: str, inputs: Iterable[bytes]) -> None:
-        self._job = job
+        self._job, self._census = job, census
         settings = list(islice(_settings(census), _MOST_SETTINGS))
         self.former = FormerPaths(settings, job, inputs)
         self._settings = {  # By a digest of each with its place.
@@ -62,6 +64,30 @@ class MadeTexts:
             return True
         self._sources[change.label] = _texts_in(item), change.base.sources
         return change.base.job == self._job or self._settings.keys() >= {*change.base.sources}
+
+    def maybe_of_rank_0(self, item: Any, saved: Saved) -> set[str]:
+        """The words and paths in it that have a 0, which none of this process's settings explains.
+
+        What the program began with is not opened, since its changes come by themselves.
+        """
+        todo, seen, found = [item], set[int](), set[str]()
+        for each in todo:
+            if is_a(each, str | PurePath):
+                found.add(os.fspath(each))
+            elif type(each) is Items:
+                todo += each.all()[-each.size :]
+            elif has_identity(each) and id(each) not in seen and not self._census.find(each, saved):
+                seen.add(id(each))
+                todo += [Items(each)] if is_a(each, BASES) else []
+                todo += () if is_a(each, type | ModuleType) else attributes_of(each).values()
+        words = (x for x in found if "0" in x and (" " not in x or "/" in x))
+        return {x for x in words if "0" in self._with_a_zero.sub("", x)}
+
+    @cached_property
+    def _with_a_zero(self) -> re.Pattern[str]:
+        texts = {x for x in self._settings.values() if "0" in x and x.strip("0")}
+        choices = "|".join(map(re.escape, sorted(texts, key=len, reverse=True)))
+        return re.compile(rf"(?<![^\W_])(?:{choices})(?![^\W_])")
 
     def _parts_of(self, texts: list[str]) -> list[int]:
         whole = re.sub(r" \d+(?!\S)", " ", "\n".join(texts))  # "epoch 2" is no file's name.
@@ -127,17 +153,6 @@ def made_for_one_rank(changes: list[Change]) -> set[str]:
             if made := _made_from_a_rank(each):
                 words |= made & {_asked_for(x) for top in tests for x in ast.walk(top)}
     return {x.name for x in changes if x.word in words and "0" in _text_of(x.node)}
-
-
-def made_once_for_one_rank(changes: list[Change]) -> set[str]:
-    """The paths with a 0 in them that every rank may make only once, from its rank, by name."""
-    words = set[str]()
-    for node in (x for text in own_sources().values() for x in ast.walk(scopes_in(text)[0])):
-        if type(node) is ast.If and _may_hold_once(node.test):
-            is_for_some = any(_RANK.search(word_of(x)) for x in ast.walk(node.test))
-            words.update(*map(_made_from_a_rank, [] if is_for_some else node.body))
-    texts = ((x.name, _text_of(x.node)) for x in changes if x.word in words)
-    return {name for name, text in texts if "0" in text and " " not in text}
 
 
 def _made_from_a_rank(node: ast.AST) -> set[str]:

@@ -10,12 +10,17 @@ from collections.abc import Collection, Iterator
 from types import CodeType
 
 from samestep.core.carried import OLDER, listed
-from samestep.state.outside.census import Census
+from samestep.state.outside.census import Census, Reached, parts_of
 from samestep.state.outside.exempt import MAKERS_OF_SINKS
 from samestep.state.outside.frames import instruction_at
+from samestep.state.outside.parts.base import Elements
 from samestep.state.outside.parts.foreign import ContextVariable, ThreadLocal
+from samestep.state.outside.parts.handlers import Handler
+from samestep.state.outside.parts.mappings import Mapping
+from samestep.state.outside.parts.native import Database
 from samestep.state.outside.parts.tables import Table
 from samestep.state.outside.relative import nodes_of, own_sources, scopes_in, uses_results, word_of
+from samestep.state.outside.samples import Sampler
 from samestep.state.outside.waits import Waits
 
 Calls = dict[ast.AST, list[tuple[ast.Call, ast.AST]]]  # Of each function, with their scopes.
@@ -72,6 +77,19 @@ def unseen(waits: Waits, census: Census) -> list[str]:
             found.add(word_of(node))
         written += origins or ()
     return [OLDER + listed([word]) for word in sorted(words & found)]
+
+
+def never_saved(reached: Reached, sampler: Sampler) -> list[str]:
+    """It saw none of these kinds. They are rare, so it is enough that one holds any data."""
+    names = set()
+    for value, known in reached:
+        if type(known.kind) in (Mapping, Database, Handler) and not known.was_held:
+            parts = parts_of(value, known.kind, sampler.saved)
+            held = (x for key, x in parts.values.items() if key not in (*parts.quiet, "lock"))
+            if any(type(x) is not Elements or sampler.readable(x.array) is not None for x in held):
+                name = ".".join(x for x in map(str, known.path[1:]) if x.isidentifier())
+                names.add(name or type(value).__name__)
+    return [OLDER + listed([name]) for name in sorted(names)]
 
 
 def _origins(name: ast.AST, scope: ast.AST, calls: Calls) -> list[tuple[ast.AST, ast.AST]] | None:

@@ -88,6 +88,7 @@ class Share(NamedTuple):
     left: list[str]
     program: int
     borrowed: list[str]
+    withheld: Sequence[str] = ()  # Those of `afresh` that all ranks have alike.
 
     def without(self, names: set[str]) -> "Share":
         """Leaves these to the other ranks."""
@@ -128,8 +129,10 @@ def share_of(
         }
         names.update(change.name for change in other.changes if not change.is_quiet)
     common = [change for change in first.changes if change.name in agreed]
+    withheld: list[str] = []
     if names - agreed.keys() and any(b"same" in each for each in whole):
-        common += alike_but_for_aliases([read_load(each).changes for each in whole], agreed)
+        more, withheld = alike_but_for_aliases([read_load(each).changes for each in whole], agreed)
+        common += more
     agreed = {name: x for name, x in _by_name(common).items() if not _is_a_share(x)}
     return Share(
         [],
@@ -140,6 +143,7 @@ def share_of(
         first.left,
         first.program,
         sorted(agreed),
+        withheld,
     )
 
 
@@ -234,6 +238,14 @@ class Restore:
                 self._note(self.overridden, change)
             shape = ours.shape
         self._ready.append(_Put(change, owner, kind, known, item, shape))
+
+    def refuse_new(self, unfit_in: Callable[[Any], set[str]]) -> None:
+        """Fails each change that brings an unfit text which its part does not hold already."""
+        for change, owner, kind, _, item, _ in self._ready:
+            if unfit := unfit_in(item):
+                now = parts_of(owner, kind, self._saved).values.get(change.key)
+                if unfit - unfit_in(now):
+                    self._note(self.failed, change)
 
     def leave_out(self, names: set[str]) -> None:
         self._ready = [each for each in self._ready if each.change.name not in names]

@@ -7,7 +7,7 @@ from bisect import bisect_left
 from collections import deque
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import suppress
-from itertools import combinations, compress
+from itertools import combinations, compress, starmap
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -27,6 +27,9 @@ class Memory(NamedTuple):
 
     low: int
     size: int
+
+
+DETACHED = object()  # In place of a host that no restore could give its view again.
 
 
 class _Span(NamedTuple):
@@ -64,7 +67,8 @@ def hosts_among(
     host, end, is_host_copied = None, 0, False
     others: list[_Span] = []
     of_objects: list[_Span] = []
-    with_gaps = deque[_Span](maxlen=_MOST_COMPARED)
+    with_gaps = deque[_Span]()
+    unfit: list[_Span] = []  # They have gaps, and host nothing.
     for each in sorted(spans, key=lambda x: (x.low, -x.high, not x.array.flags.forc)):
         peers = of_objects if each.array.dtype.hasobject else others
         if each.high <= end:
@@ -78,15 +82,22 @@ def hosts_among(
             continue
         if each.array.flags.forc:
             host, end, is_host_copied = each.value, each.high, each.is_copied
-        elif each.array.dtype.hasobject:
+        elif each.array.dtype.hasobject:  # Its gaps need not hold objects.
+            unfit.append(each)
             continue
         if each.is_copied:
             peers.append(each)
         elif not each.array.flags.forc:
             with_gaps.append(each)
+            unfit += [with_gaps.popleft()] if len(with_gaps) > _MOST_COMPARED else []
     for group in filter(_share_elements, (*_overlapping(others), *_overlapping(of_objects))):
         host = _spanning(group)
         found |= {id(each.value): (host, each.value) for each in group}
+    for each in (x for x in spans if x.is_copied and unfit):
+        is_copy = id(each.value) not in found or type(found[id(each.value)][0]) is Memory
+        others = spans if any(x is each for x in unfit) else unfit
+        if is_copy and any(x is not each and _may_share(x, each) for x in others):
+            found[id(each.value)] = DETACHED, each.value
     return found
 
 
@@ -145,10 +156,11 @@ def _overlapping(spans: list[_Span]) -> Iterator[list[_Span]]:
 
 def _share_elements(group: list[_Span]) -> bool:
     """Two columns of a table do not, though each begins before the other ends."""
-    return len(group) > _MOST_COMPARED or any(
-        np.may_share_memory(one.array, other.array, _MOST_WORK)  # type: ignore[arg-type]
-        for one, other in combinations(group, 2)
-    )
+    return len(group) > _MOST_COMPARED or any(starmap(_may_share, combinations(group, 2)))
+
+
+def _may_share(one: _Span, other: _Span) -> bool:
+    return np.may_share_memory(one.array, other.array, _MOST_WORK)  # type: ignore[arg-type]
 
 
 def _spanning(group: list[_Span]) -> Memory:
