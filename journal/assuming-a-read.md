@@ -11,14 +11,16 @@ A program that uses `step.replayed` makes every rank a keeper, so the job never 
 Machines of one worker take steps of about 40 ms, with no spare and no checkpoint since step 0. Rank 0's is drained after step 100. The program never reads its rank.
 The figure is the longest gap between new steps, in three runs each, on four cores of a busy host.
 
-| Machines | 0.6.0 | With the restart alone | And a save first |
-| --- | --- | --- | --- |
-| 4 | 0.16 to 0.25 s | 0.20 to 0.27 s | It does not save |
-| 3 | 0.16 to 0.22 s | **12.2 to 12.4 s** | 0.34 to 0.38 s |
-| 2 | 13.0 to 14.1 s | 1.2 to 1.5 s | It saved already |
+| Machines | 0.6.0 | The restart alone | A save first | The leader foresees it |
+| --- | --- | --- | --- | --- |
+| 4 | 0.16 to 0.25 s | 0.20 to 0.27 s | Not run | @4 |
+| 3 | 0.16 to 0.22 s | **12.2 to 12.4 s** | 0.34 to 0.38 s | @3 |
+| 2 | 13.0 to 14.1 s | 1.2 to 1.5 s | Not run | @2 |
 
-With three machines the restart leaves one survivor, whose passes must be matched from the last checkpoint. So a drain now saves first whenever at most two workers would stay.
-This program starts in a fraction of a second. A real one adds its own start. A kill, unlike a drain, cannot save first, and pays the replay.
+With three machines the restart leaves one survivor, whose passes had to be matched from the last checkpoint. To save first mended that, but the tests of drains then showed a second cost.
+The leader took the worker that was about to go for a donor and a witness, so each drain cost a second view and a retried step. So the save was dropped, except where no worker would be left, and
+`membership/first_rank.py` lets the leader plan with the heartbeat that such a machine is about to send. The ranks compare their states before the drain if it leaves one survivor, so no replay is owed.
+This program starts in a fraction of a second. A real one adds its own start. A machine that dies cannot compare first, so a job that it leaves with two workers pays the replay.
 
 The simulator's workers had never read their ranks, so it now ran this path for the first time. It found that a stop which lacked rank 0's machine restarted the only survivor, and so saved nothing.
 A view that only saves now keeps its workers. [A restarted witness](bugs/restarted-rank-0-is-named-witness.md) had to be mended too.

@@ -4,7 +4,7 @@
 
 **Found by** listing what the fixes of [`self-test-skipped-with-carried-data`](self-test-skipped-with-carried-data.md) and [`self-test-misses-frozen-files`](self-test-misses-frozen-files.md) had left.
 
-**How it shows.** A pass draws from libc's `rand`, so a resume should exit 4. It exits 0 with another model if native code has a file open for writing, or if the job has carried data and `--recover lossy`.
+**How it shows.** A pass draws from libc's `rand`, so a resume should exit 4. It exits 0 with another model if the tested rank has a file open for writing, or if the job has carried data and `--recover lossy`.
 
 **Cause.** The self-test stands back where a restart would spoil that file, or lose that data.
 

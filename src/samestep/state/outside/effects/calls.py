@@ -164,7 +164,8 @@ class Calls:
     def _called_by(self, node: ast.AST) -> Iterator[tuple[ast.expr, Meaning | None]]:
         if type(node) is not ast.Call:
             return
-        yield from ((node.func, each) for each in self.meanings(node.func) or (None,))
+        meanings = self.meanings(node.func) or (None, *self._by_type(node.func))
+        yield from ((node.func, each) for each in meanings)
         for value in (x.value for x in self.meanings(node.func) if type(x) is Own):
             methods = (x for name in _UNNAMED for x in self._attribute(Own(value), name))
             own = (x for x in methods if isinstance(x, FUNCTIONS))
@@ -172,6 +173,13 @@ class Calls:
         if last_word(node.func) in (*_TAKE_A_FUNCTION, "setattr"):
             for given in (*node.args[:1], *(x.value for x in node.keywords if x.arg == "target")):
                 yield from ((given, each) for each in self.meanings(given))
+
+    def _by_type(self, method: ast.expr) -> Iterator[Meaning]:
+        """The source hides its object, which may be any of the program's whose type has it."""
+        if type(method) is ast.Attribute:
+            fitting = (x for x in self._strangers if getattr_static(type(x), method.attr, None))
+            owners = (x for each in fitting for x in self._of_value(each) if type(x) is Library)
+            yield from (x for each in owners for x in self._attribute(each, method.attr))
 
     def meanings(self, node: ast.AST) -> list[Meaning]:
         if node not in self._meanings:
@@ -266,12 +274,23 @@ class Calls:
         return [x for name in names for each in self._by_class[name] for x in self._of_value(each)]
 
     @cached_property
-    def _by_class(self) -> dict[str, list[Any]]:
+    def _values(self) -> list[Any]:
+        """Those of the variables, and of their attributes."""
         values = [x for each in self._variables.values() for x in list(each.values())]
         owners = [each for each in values if type(kind_of(each)) is Instance]
-        values += (x for each in owners for x in list(attributes_of(each).values()))
+        return values + [x for each in owners for x in list(attributes_of(each).values())]
+
+    @cached_property
+    def _strangers(self) -> list[Any]:
+        """One object of each unlisted library's type, among the values and their items."""
+        items = (x for each in self._values if is_a(each, BASES) for x in Items(each).ends())
+        samples = {id(type(each)): each for each in (*self._values, *items)}.values()
+        return [each for each in samples if is_unknown(str(type(each).__module__))]
+
+    @cached_property
+    def _by_class(self) -> dict[str, list[Any]]:
         found = defaultdict(list)
-        for value in values:
+        for value in self._values:
             for base in type(value).__mro__:
                 found[base.__name__].append(value)
         return found
@@ -314,7 +333,8 @@ class Calls:
             return []
         found = self._of_value(value)
         # The search sees what a library's method does to such a value.
-        is_method = name not in held and hasattr(type(value), "__get__")
+        of_type = getattr_static(type(owner.value), name, None)
+        is_method = hasattr(type(value), "__get__") and (name not in held or _wraps(value, of_type))
         return [_DATA if is_method and type(x) is Library else x for x in found]
 
     def _of_value(self, value: Any) -> list[Meaning]:
@@ -361,6 +381,16 @@ def _chosen_by(key: ast.expr, owner: Meaning) -> list[str]:
         x for each in (*map(vars, classes), attributes_of(owner.value)) for x in named(each).items()
     )
     return ["set", *(name for name, x in held if callable(x) or type(x) is classmethod)]
+
+
+def _wraps(value: Any, method: Any) -> bool:
+    """As a scheduler's wrapper of its optimizer's `step` does."""
+    return method is not None and _innermost(value) is _innermost(method)
+
+
+def _innermost(function: Any) -> Any:
+    inner = attributes_of(function).get("__wrapped__")
+    return function if inner is None else _innermost(inner)
 
 
 def _is_pure(value: Any) -> bool:
