@@ -9,13 +9,13 @@ A program that uses `step.replayed` makes every rank a keeper, so the job never 
 ## What a drain of rank 0 costs
 
 Machines of one worker take steps of about 40 ms, with no spare and no checkpoint since step 0. Rank 0's is drained after step 100. The program never reads its rank.
-The figure is the longest gap between new steps, in three runs each, on four cores of a busy host.
+The figure is the longest gap between new steps, in three runs each, on four cores of a busy host. The columns were not run side by side.
 
 | Machines | 0.6.0 | The restart alone | A save first | The leader foresees it |
 | --- | --- | --- | --- | --- |
-| 4 | 0.16 to 0.25 s | 0.20 to 0.27 s | Not run | @4 |
-| 3 | 0.16 to 0.22 s | **12.2 to 12.4 s** | 0.34 to 0.38 s | @3 |
-| 2 | 13.0 to 14.1 s | 1.2 to 1.5 s | Not run | @2 |
+| 4 | 0.16 to 0.25 s | 0.20 to 0.27 s | Not run | 0.42 to 0.59 s |
+| 3 | 0.16 to 0.22 s | **12.2 to 12.4 s** | 0.34 to 0.38 s | 0.47 to 0.67 s |
+| 2 | 13.0 to 14.1 s | 1.2 to 1.5 s | Not run | 1.6 to 2.1 s |
 
 With three machines the restart leaves one survivor, whose passes had to be matched from the last checkpoint. To save first mended that, but the tests of drains then showed a second cost.
 The leader took the worker that was about to go for a donor and a witness, so each drain cost a second view and a retried step. So the save was dropped, except where no worker would be left, and

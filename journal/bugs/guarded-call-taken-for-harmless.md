@@ -16,7 +16,7 @@ The program's source does not tell the rest from arithmetic or a dict's method, 
 | Attempt | Result |
 | --- | --- |
 | For the second row, judge by type at run time. A method whose object the source hides counts as that of any unlisted library's object which has one of that name, in a variable, its attributes or its items | No right program was refused, so it is kept |
-| For the first row, take only 68 listed modules of Python's for arithmetic, in place of nearly all | It named `mimetypes.add_type`, but refused two right programs, which use `smtplib` and `unittest.mock`. Listing those would only move the false stop to the next module, and `os.putenv` would still pass. Taken back |
+| For the first row, take only 72 listed modules of Python's for arithmetic, in place of nearly all | It named `mimetypes.add_type`, but refused two right programs, which use `smtplib` and `unittest.mock`. Listing those would only move the false stop to the next module, and `os.putenv` would still pass. Taken back |
 
 So the first row stays. The second stays for an object that only a library holds.
 
