@@ -9,7 +9,7 @@ The leader works out its reasons at every tick, and a new leader begins its cloc
 
 | It waits for | Clock | Then |
 | --- | --- | --- |
-| An answer to a roll call | A time-out of silence, or [ten more of unheard replies](bugs/deaf-machine-holds-a-job.md) | The machine is lost |
+| An answer to a roll call | A time-out of silence, or [two more of unheard replies](bugs/deaf-machine-holds-a-job.md) | The machine is lost |
 | Enough machines | None, by design | A stop ends it |
 | A machine for a rank's own data | In a pool, [100 s to an hour by default](bugs/pool-waits-for-a-keeper.md). Otherwise none | Exit 2 |
 | A machine with a checkpoint | A time-out since the last new caller | An older checkpoint, or step 0 |
@@ -54,6 +54,7 @@ The leader works out its reasons at every tick, and a new leader begins its cloc
 | --- | --- | --- |
 | A leader | Ten minutes | Exit 69 |
 | A worker's exit | [By what it is doing](../docs/failures.md#programs-that-are-ending) | SIGKILL |
+| The run's token, before a write | Ten minutes, or none in a pool. [It holds no thread](bugs/write-without-a-token-holds-the-disk.md) | Exit 69 |
 | Its disk, at the end | Two deadlines with no byte | It exits without it |
 | The reader of its output | A deadline with no byte | It goes on |
 | A corpus or a manifest | 15 s. In a pool none, by design | A crash. A pool turns away a machine that alone cannot read |
@@ -63,4 +64,3 @@ The leader works out its reasons at every tick, and a new leader begins its cloc
 
 None of these was tried on real processes.
 
-- `BackgroundDisk._make_claims` holds its thread until the run's token has been read.

@@ -53,6 +53,34 @@ def save(folder, shared, job, step, discard=()):
     return run(main())
 
 
+def test_a_save_that_waits_for_the_runs_token_holds_up_no_other_work(tmp_path, monkeypatch):
+    shared = tmp_path / "shared"
+
+    async def main():
+        loop, is_back = asyncio.get_running_loop(), asyncio.Event()
+
+        async def find_folder(_run, given, silent, **_):
+            silent()
+            await is_back.wait()
+            return given
+
+        monkeypatch.setattr("samestep.agent.disk.find_folder", find_folder)
+        disk, silence = BackgroundDisk(loop, tmp_path / "own", shared), asyncio.Event()
+        disk.read_back(None, lambda _: None, silence.set)
+        await silence.wait()
+        saved, other_work = loop.create_future(), threading.Event()
+        disk.claim(7, spare=False)
+        disk.save(SaveOrder(1, 3, STATE), saved.set_result)
+        disk.in_background(other_work.set)
+        assert await asyncio.to_thread(other_work.wait, 60)
+        assert not saved.done() and not shared.exists()
+        is_back.set()
+        assert not (await saved).error and [at for at, _ in disk.files()] == [3]
+        await disk.close()
+
+    run(main())
+
+
 def test_of_many_claims_at_once_one_wins(tmp_path):
     for attempt in range(20):
         claim, together = FolderClaim(tmp_path / str(attempt)), threading.Barrier(8)

@@ -8,7 +8,6 @@ import asyncio
 import errno
 import logging
 import os
-import threading
 from asyncio import AbstractEventLoop
 from collections.abc import Callable, Sequence
 from contextlib import suppress
@@ -61,15 +60,13 @@ class BackgroundDisk:
         self._loop, self._shared, self._claim = loop, shared, FolderClaim(folder)
         self._own, self._is_given = folder / FOLDER, bool(shared)
         self._finding: asyncio.Task[None] | None = None
-        self._may_write = threading.Event()  # Clear while it takes part without the token.
-        self._may_write.set()
         checkpoints = Checkpoints([shared, self._own] if shared else [self._own])
         # One deadline makes the leader look for another machine's copy. This is for the last copy.
         self._shelf = Shelf(loop, checkpoints, 2 * deadline_s)
         self.job, self._spare_mark = self._claim.owner(), folder / "samestep.spare"
         self.spare = self._spare_mark.exists()
         self.admitted = False  # Whether this agent has been told of a view, if only as a spare.
-        self._thread = SerialThread("checkpoints")
+        self._thread = SerialThread("checkpoints")  # Shut to writes while it lacks the run's token.
         self._old_drafts: dict[Location, int] = {}  # Nobody is still writing these.
         self._leaving: set[tuple[int, int]] = set()
         self._stuck: set[tuple[int, int]] = set()  # They could not be deleted.
@@ -117,7 +114,7 @@ class BackgroundDisk:
         self, run: Run, then: Callable[[ExitOrder | None], None], silent: Callable[[], None]
     ) -> None:
         def go_on_without() -> None:
-            self._may_write.clear()
+            self._thread.is_open = False
             silent()
 
         async def find() -> None:
@@ -129,7 +126,7 @@ class BackgroundDisk:
                     log.warning("the job's checkpoints are in %s, so this agent uses that", found)
                 self._shared, self._shelf.checkpoints = found, Checkpoints([found, self._own])
                 self._first_look = self._do(self._note_old_drafts, lambda _: None)
-            self._may_write.set()
+            self._thread.open()
             await self.open()
             then(None)
 
@@ -139,17 +136,20 @@ class BackgroundDisk:
         self._finding.add_done_callback(lambda task: task.cancelled() or task.result())
 
     def claim(self, job: int, *, spare: bool) -> None:
-        def work() -> None:
+        def mark() -> None:
             with suppress(OSError):
                 if spare:
                     write_durably(self._spare_mark, b"")
                 else:
                     self._spare_mark.unlink(missing_ok=True)
+
+        def work() -> None:
             with suppress(DataError):  # The next save tries again, and reports what is wrong.
                 self._make_claims()
 
         if not self.admitted or spare != self.spare:
             self.job, self.spare, self.admitted = job, spare, True
+            self._thread.do(mark)
             self._do(work, lambda _: None)
 
     def keep_program(self, start: Start, files: Sequence[SourceFile]) -> None:
@@ -364,7 +364,7 @@ class BackgroundDisk:
 
     def _share_at_exit(self) -> None:
         """A stop puts the history in a new shared folder, even if the run took no step."""
-        if self._shared is None or self._has_shared or not self.job:
+        if self._shared is None or self._has_shared or not (self.job and self._thread.is_open):
             return
         with suppress(DataError, OSError):
             if Checkpoints([self._own]).paths() and FolderClaim(self._shared).owner() == self.job:
@@ -373,7 +373,8 @@ class BackgroundDisk:
                 self._share_own()
 
     def _make_claims(self) -> None:
-        self._may_write.wait()
+        if not self._thread.is_open:  # This write began just before.
+            raise DataError(f"the run's token has yet to be found in {self._shared}")
         if isinstance(self._shared, Path) and not (self._is_given or os.path.isdir(self._shared)):
             raise DataError(f"the job's shared folder {self._shared} is not mounted here")
         if self._shared:
@@ -445,6 +446,6 @@ class BackgroundDisk:
             if not self._is_closed:
                 then(done.result())
 
-        future = self._thread.do(job)
+        future = self._thread.do(job, gated=True)
         future.add_done_callback(report)
         return future

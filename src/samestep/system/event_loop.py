@@ -4,8 +4,10 @@ import asyncio
 import gc
 import threading
 import time
+from collections import deque
 from collections.abc import Callable, Coroutine
 from concurrent.futures import Future
+from functools import partial
 from queue import SimpleQueue
 from typing import Any, TypeVar
 
@@ -62,13 +64,25 @@ class SerialThread:
 
     def __init__(self, name: str) -> None:
         self._tasks: SimpleQueue[Callable[[], None]] = SimpleQueue()
+        self.is_open = True  # Set it to False to put off `gated` work, until `open`.
+        self._put_off: deque[Callable[[], None]] = deque()  # Only the thread touches it.
         (thread := threading.Thread(target=self._serve, name=name, daemon=True)).start()
         self.id = thread.native_id
 
-    def do(self, work: Callable[[], Result]) -> asyncio.Future[Result]:
+    def do(self, work: Callable[[], Result], *, gated: bool = False) -> asyncio.Future[Result]:
+        """Work that is put off keeps its order, and other work passes it."""
         perform, outcome = _task(work)
-        self._tasks.put(perform)
+        self._tasks.put(partial(self._let_through, perform) if gated else perform)
         return outcome
+
+    def open(self) -> None:
+        self.is_open = True
+        self._tasks.put(self._let_through)
+
+    def _let_through(self, *more: Callable[[], None]) -> None:
+        self._put_off.extend(more)
+        while self._put_off and self.is_open:
+            self._put_off.popleft()()
 
     def _serve(self) -> None:
         while True:
