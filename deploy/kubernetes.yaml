@@ -40,6 +40,10 @@ spec:
         onExitCodes:
           operator: In
           values: [75]
+      - action: Ignore # The job has turned this pod away, and goes on without it.
+        onExitCodes:
+          operator: In
+          values: [81]
       - action: FailJob # Another try would fail the same way.
         onExitCodes:
           operator: In

@@ -2,7 +2,7 @@
 
 import pytest
 
-from samestep.core.errors import Exit
+from samestep.core.errors import UNWELCOME, Exit
 
 from .cluster import SAMESTEP, flags
 from .pools import ENDLESS, Pool, stops_in_fixed_bits
@@ -36,7 +36,7 @@ def edited(pool, line):
 
 def is_turned_away(pool, why, **oddity):
     name = pool.add(**oddity)
-    assert pool.exit_code(name) == Exit.USAGE
+    assert pool.exit_code(name) == UNWELCOME
     assert any("turned this machine away" in x and why in x for x in pool.log(name).splitlines())
     told = pool.log("coordinator-*").splitlines()
     assert any("turned away the machine at" in line and why in line for line in told)
@@ -208,7 +208,7 @@ def test_a_misfit_that_is_lost_before_it_is_judged_leaves_no_trace(make):
 
 def test_a_machine_with_another_module_that_is_imported_after_join(make):
     pool = using_sums(make)
-    assert pool.exit_code(odd := with_plugin(pool, 2)) == Exit.USAGE
+    assert pool.exit_code(odd := with_plugin(pool, 2)) == UNWELCOME
     assert "it has another version of the program's file factors.py" in pool.log(odd)
     pool.has(2)
     assert "AssertionError" not in pool.log()

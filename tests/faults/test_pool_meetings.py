@@ -10,7 +10,7 @@ from itertools import combinations
 import pytest
 
 from samestep.client import Target
-from samestep.core.errors import DataError, Exit
+from samestep.core.errors import UNWELCOME, DataError, Exit
 from samestep.core.seats import Seats
 from samestep.launcher.set_watch import Watch
 from samestep.storage import pool_sets
@@ -157,7 +157,7 @@ def test_an_odd_machine_that_returns_first_does_not_change_the_program(make, fau
     odd = pool.add(**edited(pool, "# new"))
     pool.logs("turned this machine away", odd)
     pool.add()
-    assert pool.exit_code(odd) == Exit.USAGE
+    assert pool.exit_code(odd) == UNWELCOME
     pool.has(1)
     stops_in_fixed_bits(pool, fault_free)
 
@@ -210,7 +210,7 @@ def test_an_older_machine_that_runs_out_of_memory_is_turned_away(make, fault_fre
     name = pool.add(**with_hook(pool, "later"))
     pool.has(3), pool.has(3), pool.has(3)
     (pool.folder / "short").touch()
-    assert pool.exit_code(name) == Exit.USAGE
+    assert pool.exit_code(name) == UNWELCOME
     assert "turned this machine away" in pool.log(name) and "too little memory" in pool.log(name)
     pool.has(2)
     stops_in_fixed_bits(pool, fault_free)

@@ -10,6 +10,9 @@ import pytest
 import yaml
 
 from samestep.client import Target
+from samestep.core.errors import TURNED_AWAY
+from tests.interface.small_jobs import write
+from tests.launcher.hosts import kill_all
 
 MANIFEST = Path(__file__).parents[2] / "deploy" / "kubernetes.yaml"
 OBJECTS = {each["kind"]: each for each in yaml.safe_load_all(MANIFEST.read_text())}
@@ -95,3 +98,20 @@ def test_a_pod_that_comes_after_the_finish_succeeds_but_the_next_job_runs(shell)
     assert "no leader" not in pod(2, "empty disk").ends_with(0).err
     for each in start_pods(shell, 2, "--no-such-option")[0]:
         each.ends_with(2)
+
+
+@pytest.mark.slow
+def test_a_pod_that_is_turned_away_does_not_fail_the_others(shell):
+    write(shell, steps=10**6)
+    pods, pod = start_pods(shell, 3, "--min-machines", 2, "--coordinators", 1, program=["train.py"])
+    target = Target.of_run(shell.folder / "disk1")
+    shell.status_when(lambda now: now.committed_steps > 5 and now.machines == 3, target)
+    pods[2].signal(signal.SIGTERM)
+    pods[2].ends_with(75)
+    write(shell, before="is_newer = True", steps=10**6)
+    code = (odd := pod(3, "empty disk")).process.wait(120)
+    assert TURNED_AWAY in odd.err and not target.status(120).over
+    rules = [each for each in JOB["spec"]["podFailurePolicy"]["rules"] if "onExitCodes" in each]
+    actions = {code: each["action"] for each in rules for code in each["onExitCodes"]["values"]}
+    assert (actions[code], actions[2]) == ("Ignore", "FailJob")
+    kill_all(shell, *pods[:2])

@@ -114,7 +114,7 @@ class Churn:
         """A working machine of a settled pool computes wrongly, until the job keeps it out."""
         pool, machine = self.pool, self._one_to_spare()
         self.note("faulty", machine)
-        machine.may_exit = {2}  # As any that is turned away.
+        machine.may_exit = {81}  # As any that is turned away.
         (pool.folder / f"faulty-{machine.process.pid}").touch()
         pool.wait("it to be kept out", lambda now: any(x["kept_out"] for x in now["suspects"]))
         self._kill([machine])
@@ -124,7 +124,7 @@ class Churn:
         """The fault stays while the shared history twice gains steps, and a checkpoint of them."""
         pool, machine = self.pool, self._one_to_spare()
         self.note(f"lasting {kind}", machine)
-        machine.may_exit = {2}
+        machine.may_exit = {81}
         self._strike([machine])
         with self._fault(kind, [machine]):
             for _ in range(2):

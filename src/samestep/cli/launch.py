@@ -2,18 +2,19 @@
 
 from functools import partial
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, NoReturn
 
 from typer import Context, Option
 
 from samestep.cli.agent_options import takes_agent_options
 from samestep.cli.options import SecretFile
 from samestep.cli.run import vouching_for_until
-from samestep.core.errors import UsageError
+from samestep.core.errors import UNWELCOME, Cause, UsageError
 from samestep.launcher.cluster import run_one_machine
 from samestep.launcher.hosts import expand, own_place
 from samestep.launcher.options import AgentOptions
 from samestep.launcher.pool import join_pool
+from samestep.launcher.supervisor import RunResult
 from samestep.system import unread
 from samestep.transport.access import split_addresses
 
@@ -60,7 +61,9 @@ def launch(
         is_typed = source is not None and source.name == "COMMANDLINE"
         options.refuse_beside_pool(hosts=hosts if is_typed else None, spares=spares or None)
         given = int(coordinators) if coordinators.isdecimal() else split_addresses(coordinators)
-        join_pool(options, folder, given, host, port, secret_file, job_name=job_name).exit()
+        end = join_pool(options, folder, given, host, port, secret_file, job_name=job_name)
+        end.report()
+        _exit(end)
     if hosts is None:
         raise UsageError("name the machines with --hosts, or give --pool LEAST-MOST")
     if not coordinators.isdecimal():
@@ -84,4 +87,9 @@ def launch(
     # The first machine reports how the job ended. Any other reports only what its agent has not.
     if place == 0 or end.status is None or end.is_untold:
         end.report()
-    raise SystemExit(end.code)
+    _exit(end)
+
+
+def _exit(end: RunResult) -> NoReturn:
+    """The job goes on without a machine that it turns away, and a scheduler must see that."""
+    raise SystemExit(UNWELCOME if end.cause is Cause.TURNED_AWAY else end.code)

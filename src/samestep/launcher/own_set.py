@@ -192,7 +192,8 @@ def _serve_set(commands: Commands, watch: Watch, sign: Sign) -> RunResult | None
     if end.status is not None:
         home.note_end(0)
     if machine.is_unwelcome and end.status is None and not machine.stopping:
-        return RunResult(Exit.USAGE, "this machine was turned away, as it says above")
+        why = "this machine was turned away, as it says above"
+        return RunResult(Exit.USAGE, why, cause=Cause.TURNED_AWAY)
     return end
 
 

@@ -456,7 +456,8 @@ class Supervisor(ABC):
             self.restart(service, code)
 
     def turned_away(self, agent: Service) -> None:
-        self.finish(RunResult(Exit.USAGE, f"{agent} was turned away, as it says above"))
+        why = f"{agent} was turned away, as it says above"
+        self.finish(RunResult(Exit.USAGE, why, cause=Cause.TURNED_AWAY))
 
     def restart(self, service: Service, code: int) -> None:
         if time.monotonic() - service.started > _SETTLED_S:
