@@ -8,6 +8,8 @@
 
 **Fix.** Once an agent has missed every reply for ten time-outs' worth of heartbeats, these count for nothing, and so it is lost. The leader still answers them, and takes it back when it has heard one. All 12 seeds pass.
 
+That is [two time-outs now](seat-host-behind-a-wrong-mtu-holds-a-job.md).
+
 **Test.** `test_a_pool_goes_on_without_a_machine_that_calls_and_hears_nothing`. The scenario has its fault "deaf" again.
 
 **Cost.** A look-up for each heartbeat.

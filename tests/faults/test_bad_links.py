@@ -75,6 +75,25 @@ def test_a_link_that_drops_only_large_packets_is_named_by_the_first_attempt(make
     assert reasons and not any("nothing moved" in each for each in reasons)
 
 
+def test_a_coordinator_that_gets_only_small_packets_loses_the_lead(make, fault_free):
+    job, trap, _ = held(make, 2)
+    job.status(job.all_vote)
+    job.cut(job.followers(), [leader := job.leader()], one_way=True, over=1000)
+    job.until(lambda: job.leader() != leader)
+    ends_well(job, trap, fault_free)
+
+
+def test_a_job_that_waits_for_a_machine_behind_a_wrong_mtu_names_the_link(make, fault_free):
+    job, trap, ranks = held(make, 3)
+    address = job.address_of(ranks[2])
+    job.cut([*job.coordinators, *ranks[:2]], ranks[2:], one_way=True, over=400)
+    job.kill(job.pid_of(1))
+    trap.release()
+    job.waits_for(f"the link from the leader to {address}")
+    job.heal()
+    assert job.result() == fault_free(job)
+
+
 def test_the_lead_comes_to_the_coordinator_that_hears_every_machine(make, fault_free):
     job, trap, ranks = held(make, 2, machine_timeout=1.5)
     *others, last = job.coordinators

@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from queue import SimpleQueue
 from random import SystemRandom
+from weakref import WeakKeyDictionary
 
 from msgspec.structs import replace
 
@@ -18,7 +19,7 @@ from samestep.core.errors import DataError, UsageError
 from samestep.core.launches import Launch
 from samestep.core.seats import Holding, Seats
 from samestep.protocol.consensus import TICK_S, Lead, Listener, Message, Node, Write
-from samestep.protocol.consensus.messages import Heritage
+from samestep.protocol.consensus.messages import Heritage, PeerStatus
 from samestep.storage.last_commit import LastCommit
 from samestep.storage.ledger import CorruptLedger, Ledger
 from samestep.storage.rollback_guard import RollbackGuard
@@ -28,6 +29,7 @@ from samestep.transport.tcp import RedialingLink
 
 log = logging.getLogger(__name__)
 _RETRY_S = 0.5
+_FILLER, _FILL_EVERY_S = bytes(9000), 0.5  # As much as the largest packet of an Ethernet.
 _PATIENCE_TICKS = 20  # Every start and failover waits a moment, which is not worth a warning.
 
 
@@ -57,6 +59,7 @@ class Replica:
         self._list, self._closed = coordinators, False
         self._sealed: set[Link] | None = None
         self._heard_at = loop.time()
+        self._filled_at: WeakKeyDictionary[Link, float] = WeakKeyDictionary()
         self._waited: tuple[str | None, int] = (None, 0)
         self._busy_poll = BusyPoll(loop)
         self._start(seats or Seats.of(coordinators), learned=[0], heritage=heritage)
@@ -203,10 +206,22 @@ class Replica:
             self._peer_links[address] = self._dial(address)
         peer = self._peer_links.get(address)
         if peer and (self._sealed is None or peer.link in self._sealed):
-            peer.send(message)
+            peer.send(self._filled(message, peer.link))
 
     def soon(self, callback: Callable[[], None]) -> None:
         self._post(self._node, callback)
+
+    def _filled(self, message: object, link: Link) -> object:
+        """A link with a wrong MTU must fall silent, or its end would win elections and be no use.
+
+        What follows a lost packet waits behind it, so only a few statuses need to fill one.
+        """
+        if isinstance(message, PeerStatus):
+            now = self._loop.time()
+            if link not in self._filled_at or now > self._filled_at[link] + _FILL_EVERY_S:
+                self._filled_at[link] = now
+                return replace(message, filler=_FILLER)
+        return message
 
     def _start(self, seats: Seats, learned: Sequence[int], heritage: Heritage | None) -> None:
         """`learned` has the digests of the first 0, 1, 2, ... entries that the listener has had."""

@@ -107,6 +107,7 @@ def live(leader: Leader, *, with_workers: bool) -> Status:
             status.state = "waiting"
             if bad := next((x for x in heartbeats.values() if x.process.disk_trouble), None):
                 status.waiting_for += f" ({bad.machine.address}: {bad.process.disk_trouble})"
+            status.waiting_for += leader.term.roster.deaf_links
         else:
             status.state = "replaying" if directive.replayed else "running"
             status.step = directive.step

@@ -149,6 +149,7 @@ class PeerStatus(_Message):
     heritage: Heritage | None = None
     most_settled: int = 0  # The most entries that a seat's ledger has claimed to the sender.
     lists: Lists = NO_LISTS
+    filler: bytes = b""  # So that it is not heard over a link that carries only small packets.
 
 
 class Prepare(_Message):

@@ -29,7 +29,7 @@ from samestep.protocol.leader.membership.shortage import Shortage
 _QUIET_S = 2.0  # If no new agent has come for this long, no more are expected.
 _QUIET_STEPS = 0.1  # A pool that has lost every machine waits so long, up to a time-out.
 _NAMED_LINKS = 5
-DEAF_TIMEOUTS = 10
+DEAF_TIMEOUTS = 2
 _REMEMBERED_TIMEOUTS = 60  # An agent that is silent for so long is like one that never came.
 
 
@@ -42,6 +42,7 @@ class Roster:
         self._silences: Counter[int] = Counter()  # By agent, since a step last passed.
         # By agent that is behind: its last directive, and the replies that it has missed since.
         self._unheeded: dict[int, tuple[tuple[int, int], int]] = {}
+        self._deaf: dict[int, tuple[str, float]] = {}  # Each one's address, and its last call.
         self._agent_by_home: dict[str, int] = {}
         self._began_at = self._arrival_at = self._now = now
         self.called_at = -inf  # The latest first call of an agent that had yet to be enrolled.
@@ -94,10 +95,21 @@ class Roster:
         if heartbeat.heard < told:
             self._unheeded[agent] = heartbeat.heard, count
         if count * self.policy.heartbeat_s <= DEAF_TIMEOUTS * self.policy.machine_timeout_s:
+            self._deaf.pop(agent, None)
             return False
+        self._deaf[agent] = heartbeat.machine.address, self._now
         if self._gone_at.pop(agent, None) is not None:  # So it is remembered while it calls.
             self._gone_at[agent] = self._now
         return True
+
+    @property
+    def deaf_links(self) -> str:
+        """Words to go after what the job waits for, if it has agents that hear no reply."""
+        deaf = ", ".join(sorted(address for address, _ in self._deaf.values())[:_NAMED_LINKS])
+        return deaf and (
+            f" (the link from the leader to {deaf} carries no reply to its heartbeats, so check "
+            "that link's MTU and firewall)"
+        )
 
     def expect(self, agent: int, now: float) -> None:
         """It has called, and will be heard once it has the run's number and token."""
@@ -137,6 +149,8 @@ class Roster:
 
     def expire(self, now: float) -> None:
         self._now = now
+        lately = now - self.policy.machine_timeout_s
+        self._deaf = {agent: call for agent, call in self._deaf.items() if call[1] > lately}
         for agent in [agent for agent in self._heard_at if self._expiry(agent) < now]:
             self._silences[agent] += 1
             self.forget(agent)
