@@ -19,3 +19,4 @@ the state is unchecked. See `../rebuilt-states.md`.
 was.
 
 **Since then,** `fork` [refuses any step whose state is not recorded](fork-after-the-last-state-is-unchecked.md), and `tests/postmortem/test_rebuilt_states.py` tests that instead.
+The independent check of this bug first made a plain fork at such a step, so it can no longer set itself up. `test_a_fork_compares_the_state_that_it_rebuilds` and `test_replay_compares_the_next_state_that_the_ledger_has` make its two demands.
