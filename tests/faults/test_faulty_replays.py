@@ -190,3 +190,37 @@ def test_a_suspect_under_a_new_name_cannot_pass_its_own_work(shell, on_hosts, ho
     on_hosts((2, 3, 4), "--audit", 1, code=2)  # Its review is cut short.
     (shell.folder / "crash").unlink()
     assert message in on_hosts(hosts, code=4)
+
+
+@pytest.mark.parametrize("is_first", [False, True])
+def test_the_ledger_outvotes_one_of_two_machines_in_a_pools_replay(make, fault_free, is_first):
+    pool = make(Pool, pool="2-2", program=ENDLESS).start()
+    pool.add(), pool.add()
+    pool.status(lambda status: status.committed_steps > 3)
+    pool.kill_hosts(*pool.agents)
+    oddities = [{}, with_hook(pool, "bits")]
+    names = [pool.add(**each) for each in (oddities[::-1] if is_first else oddities)]
+    odd = names[not is_first]
+    assert pool.exit_code(odd) != 4 and "turned this machine away" in pool.log(odd)
+    pool.add()
+    pool.has(2)
+    stops_in_fixed_bits(pool, fault_free)
+
+
+def on_two_machines(shell, factor):
+    Job(shell, "--until", 6, machines=2, factor=factor).run(code=75)
+    return Job(shell, "--audit", 1, machines=2, factor=factor)
+
+
+def test_one_of_two_machines_that_errs_once_in_a_replay_is_not_blamed(shell):
+    job = on_two_machines(shell, "1.5 if os.path.exists('faulty') and once('erred') else 1")
+    assert model(job.with_fault()) == job.sound_model()
+    assert (shell.folder / "erred").exists() and not job.suspects()
+
+
+@pytest.mark.parametrize("where", ["True", "step.world_size == 2"])
+def test_a_replay_that_differs_on_both_of_two_machines_halts_the_job(shell, where):
+    job = on_two_machines(shell, f"1.5 if os.path.exists('faulty') and {where} else 1")
+    assert "step 5: the replay gave other bits" in job.with_fault(code=4).messages[-1]
+    assert not job.suspects()
+    assert model(job.run()) == job.sound_model()

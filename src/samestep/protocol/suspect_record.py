@@ -34,7 +34,7 @@ class SuspectRecord:
         self.in_review: list[Finding] = []
         self.tie: Tie | None = None  # It is set until a finding breaks it.
         self.failure = ""  # Why a review has failed. Only a fork gets past that.
-        self._machines: tuple[Machine, ...] = ()
+        self._machines: tuple[Machine, ...] = ()  # Of the last view that had several.
         self._company: dict[str, set[str]] = {}  # By a suspect's home, those seen beside it.
         self._run = 0
         self._view = self._found_in = 0  # The current view, and that of the last finding or tie.
@@ -104,7 +104,8 @@ class SuspectRecord:
             case Commit() | Trial() | Finish():
                 self.in_review, self.tie = [], None
             case View():
-                self._view, self._machines = entry.number, entry.machines
+                self._view = entry.number
+                self._machines = entry.machines if entry.machines[1:] else self._machines
                 homes = {each.home for each in entry.machines} if self.latest else set()
                 for home in homes & self.latest.keys():
                     self._company[home] |= homes

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from enum import Enum, auto
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -29,6 +30,20 @@ class Sharing(Enum):
     WORKS = auto()
     FAILS = auto()
     DIFFERS = auto()
+
+
+class Solos(NamedTuple):
+    """A replayed step that has differed in a view of two machines. See `integrity.solos`."""
+
+    step: int
+    view: View
+    mismatches: list[str]  # Of each machine that has since computed it alone. Empty: none.
+
+    @property
+    def due(self) -> tuple[Machine, ...]:
+        """The machines that are to compute it next."""
+        both = self.view.machines
+        return both[len(self.mismatches) :][:1] or (() if any(self.mismatches) else both)
 
 
 class Term:
@@ -66,6 +81,7 @@ class Term:
         self.lacks: set[str] = set()  # See `Checkpoint`.
         self.matches_at: int | None = None  # The last step that was held up for a survivor's sake.
         self.inquest: int | None = None  # A replayed step that has differed. See `audits`.
+        self.solos: Solos | None = None
         self.commit_us = 0  # How long the ledger took over the last entry.
         self.take_members()
 

@@ -276,16 +276,19 @@ def opens_inquest(term: Term, view: View) -> bool:
 
 
 def _may_inquire(term: Term, view: View, step: int) -> bool:
-    """Other bits on another rank show a fault only where any worker may compute any slot.
+    is_wanted = _is_reviewed(term, step) or may_blame_machine(term, view, step)
+    return is_wanted and len(view.machines) >= 3
+
+
+def may_blame_machine(term: Term, view: View, step: int) -> bool:
+    """Other bits in a replay show a fault only where any worker may compute any slot.
 
     In a trial they are a restarted worker's, so the program is their likely cause, unless a suspect
     takes part.
     """
     history, policy = term.history, term.roster.policy
     slots_move = policy.pool or term.balances if policy.audit is None else policy.audit > 0
-    if _is_reviewed(term, step):
-        return len(view.machines) >= 3
-    is_possible = slots_move and len(view.machines) >= 3 and policy.recover is not Recover.ORIGIN
+    is_possible = slots_move and policy.recover is not Recover.ORIGIN
     has_suspect = any(each.home in history.suspects.latest for each in view.machines)
     doubts_program = history.edited or (history.trial and not has_suspect)
     return is_possible and step < history.cursor and not doubts_program

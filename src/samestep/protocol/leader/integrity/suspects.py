@@ -145,8 +145,12 @@ def reseated(history: History, machines: tuple[Machine, ...]) -> tuple[Machine, 
 
 
 def for_review(term: Term, machines: tuple[Machine, ...]) -> tuple[Machine, ...] | None:
-    """These machines, less those that the review must do without. None if it cannot."""
+    """These machines, less those that a review or `solos` must do without. None if it cannot."""
     known, roster = term.history.suspects, term.roster
+    if term.solos and (due := term.solos.due):
+        if all(x.id in roster.heartbeats.keys() - roster.going for x in due):
+            return due
+        term.solos = None
     benched, cursor = known.benched, term.history.cursor
     rest = tuple(each for each in machines if each.home not in benched)
     if rest == machines or (rest and roster.fixed_slots and not roster.shortfall(rest)):

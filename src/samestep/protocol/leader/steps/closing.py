@@ -11,7 +11,7 @@ from samestep.core.messages.agents import Action
 from samestep.core.order.steps import slots_at
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.layout import among_contributors
-from samestep.protocol.leader.integrity import audits, odd_states, proofs, suspects
+from samestep.protocol.leader.integrity import audits, odd_states, proofs, solos, suspects
 from samestep.protocol.leader.membership import departures
 from samestep.protocol.leader.recovery import carried, shards, survivor
 from samestep.protocol.leader.recovery.roll_call import EndOfView
@@ -109,6 +109,10 @@ def close_step(
         return found
     if mismatch and (halt := suspects.spoilt(history, step, mismatch)):
         raise halt
+    if outcome := solos.judge(term, view, mismatch):
+        return outcome
+    if mismatch and (end := solos.begin(term, view, mismatch)):
+        return end
     if mismatch and audits.opens_inquest(term, view):
         return EndOfView(f"to compute step {step} on three machines, since {mismatch}")
     if mismatch:
