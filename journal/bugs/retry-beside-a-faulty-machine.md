@@ -1,12 +1,19 @@
-# A retry beside a faulty machine exits 4, and names no suspect
+# A retry beside a faulty machine exited 4
 
-Open. **Found by** a review of the known limits.
+**Found by** a review of the known limits.
 
-**How it shows.** A worker puts a wrong number into a sum once, and dies before the commit. The retry has the right sum, and the job exits 4 with "a retry gave other bits". The wrong sum is not committed.
+**How it showed.** A worker put a wrong number into a sum once, and died before the commit. The retry had the right sum, and the job exited 4 with "a retry gave other bits". The wrong sum was not committed.
 
-**Cause.** An agent keeps only the checksum of each earlier result, and halts at a difference.
+**Cause.** An agent keeps only the checksum of each earlier result, and halted the job at a difference.
 
-**Why it is open.** No fix was built. The first try has no digest for each slot, so a third opinion could name no machine. It could only confirm the retry, and would do that also for a program whose lost worker had data that `state` lacks.
-To go on would then turn that program's exit 4 into another model.
+**Fix.** The leader appends a doubt, every worker computes the step again, and the results go on trial. New workers replay from a checkpoint, which also rebuilds what a lost worker had outside `state`. A second difference halts, and the message has both. In a step that is already committed, the ledger is the reference, so the step is only computed again.
 
-**Test.** An expected failure in `tests/open/test_pool_gaps.py`.
+To put the retry itself on trial was not built. Survivors have passed the first try's results on, as `backward` does with the loss, so no replay would match it.
+
+**What failed.** The simulator found two faults in my first version. It still halted in a replayed step, in 3 seeds of 300. And under `balance` it turned newcomers away for ever in place of the trial, where the program had hidden data.
+
+**Cost.** One replay. A program that is not deterministic halts that much later.
+
+**Left.** The job still halts if only one worker survives, since the retry then comes from a replay already. No machine is named, as the first try has no digest for each slot. Hidden data that first matters in that very step, and that no replay rebuilds, now passes, as it would have if the worker had died a moment sooner.
+
+**Tests.** `tests/faults/test_differing_retries.py`, and the simulator's scenario `slips`.

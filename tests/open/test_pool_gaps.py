@@ -25,25 +25,6 @@ with samestep.join(data, seed=1, global_batch=6, slots=6, steps=%d, state=state)
     for step, total in job.steps(body):
         state["w"] += total
 """
-IS_FIRST_TRY = "step.number == 5 and not os.path.exists('died')"
-DIES = f"""if {IS_FIRST_TRY}:
-        open(f"summed-{{step.rank}}", "w").close()
-        while step.rank == 2 and not os.path.exists("summed-0"):
-            time.sleep(0.01)
-        if step.rank == 2:
-            open("died", "w").close(), os.kill(os.getpid(), 9)"""
-
-
-@open_bug("retry-beside-a-faulty-machine")
-def test_a_retry_that_mends_a_wrong_sum_goes_on(shell):
-    errs = f"step.rank == 2 and {IS_FIRST_TRY}"
-    (shell.folder / "train.py").write_text(PROGRAM % (errs, DIES, 8))
-    job = shell.start("run", "--dir", "run", "--coordinators", 1, "--machines", 3, "train.py")
-    if code := job.process.wait():
-        assert "step 5: a retry gave other bits" in job.ends_with(4).err
-    expect(code == 0)
-
-
 HOLDS = """while (step.number == 20 or step._replayed) and not os.path.exists("go"):
         time.sleep(0.01)
     time.sleep(0.3 * step._replayed)"""

@@ -19,6 +19,7 @@ from . import (
     seats,
     sets,
     shards,
+    slips,
     stages,
     stores,
 )
@@ -50,6 +51,7 @@ SCENARIOS = {
     "lasting": lasting.simulate,
     "sets": sets.simulate,
     "links": links.simulate,
+    "slips": slips.simulate,
     "audits": audits.simulate,
     "departures": departures.simulate,
 }

@@ -69,6 +69,7 @@ MUST_HAPPEN = {
         *("sample", "step audited whole", "doubt: DISPUTE", "Finding", "pieces moved"),
         "review of slots",
     },
+    "slips": {"retry in doubt", "step computed alone"},
     "forks": {"fork", "fork at the end", "commit without every rank", "Halt with STOPPED"},
     "links": {
         *("takeover", "damaged payload", "new world size", "View from CHECKPOINT"),
@@ -103,6 +104,7 @@ _QUICKLY_FOUND = {
             ("holders", 0, 150),
             ("forks", 0, 300),
             ("audits", 0, 150),
+            ("slips", 0, 150),
             ("links", 0, 600),
         ]
         for first in range(0, seeds, 150)

@@ -506,16 +506,18 @@ class Grounds(StrEnum):
     FLAG = "the program asked for that"
     DISPUTE = "two machines differed on a slot"
     UNCHECKED = "another machine could not repeat a slot"
+    RETRY = "a retry gave other bits"
 
 
 class Doubt(Record, frozen=True, tag=24):
-    """The step's results are thrown away, and its retry is audited whole."""
+    """The step's results are thrown away, and its retry is audited whole, or else put on trial."""
 
     step: int
     cause: Grounds
     digest: int | None  # Of those results, as in `Commit`.
     time: float
     opinions: tuple[tuple[Machine, Opinion], ...] = ()  # On the slots of a dispute.
+    difference: str = ""  # If a retry has differed, the reason for the halt that may follow.
 
 
 class Wrong(StrEnum):

@@ -49,6 +49,7 @@ class Cause(StrEnum):
     KILLS = auto()  # A worker keeps being killed, as when memory runs out.
     AFTER_STEPS = auto()  # The program fails where no step runs again: a callback, or at its end.
     STATES_DIFFER = auto()  # Two ranks' states do, or two copies of a piece.
+    OTHER_RETRY = auto()  # A step's retry has given other results than an earlier try.
     OTHER_STATE = auto()  # A replay has rebuilt another state than the job had.
     UNRECORDED = auto()  # Nothing can vouch for the state that a changed program rebuilds.
     NEEDS_FORK = auto()  # Committed steps may be wrong, and the reason names a fork before them.

@@ -36,6 +36,7 @@ class AuditRecord:
         self.voids = 0  # How many attempts have been thrown away for their results.
         self.doubt: Doubt | None = None  # It is set until its step is committed.
         self.is_disputed = False  # Whether that awaits a third opinion.
+        self.retried: Doubt | None = None  # Like `doubt`, but it asks for a trial and no audit.
         self.held: tuple[int, ...] = ()  # See `Audited`.
         self.norms: dict[str, deque[float]] = {}  # The latest finite ones, by dtype.
         self._is_on = False
@@ -97,7 +98,10 @@ class AuditRecord:
                 # A retry that is audited whole need not match an attempt that never was.
                 audits_all = entry.policy is not None and entry.policy.audit == 1
                 audits_all |= self._is_reviewed
-                self.voids += bool(self.doubt or (audits_all and entry.machines[1:]))
+                is_doubted = self.doubt or self.retried
+                self.voids += bool(is_doubted or (audits_all and entry.machines[1:]))
+            case Doubt(cause=Grounds.RETRY):
+                self.retried = entry
             case Doubt():
                 self.doubt, self.is_disputed = entry, entry.cause is Grounds.DISPUTE
             case Finding():
@@ -135,7 +139,7 @@ class AuditRecord:
         return [max(step, first) for step in padded]
 
     def _drop_doubt(self) -> None:
-        self.doubt, self.is_disputed = None, False
+        self.doubt, self.is_disputed, self.retried = None, False, None
 
     def _note_commit(self, commit: Commit) -> None:
         if (doubt := self.doubt) and doubt.digest == commit.digest:

@@ -139,7 +139,9 @@ class Leader:
             # A program that is shut down with its machine may exit with any code.
             departs = term.roster.policy.pool and heartbeat.notice_s is not None
             departs = departs and heartbeat.start is None
-            if not (departs or (heartbeat.misfit and self._reviews_misfit(heartbeat))):
+            # The view in which a retry has differed decides on that.
+            is_retry = heartbeat.failure and heartbeat.failure.cause is Cause.OTHER_RETRY
+            if not (departs or is_retry or (heartbeat.misfit and self._reviews_misfit(heartbeat))):
                 self._must_halt = self._must_halt or heartbeat.failure
             term.delivery.hear(heartbeat)
         if agent in term.copies.orders:
@@ -289,7 +291,9 @@ class Leader:
         decision = self._queued.pop(0) if self._queued else self._phase.decide(review=review)
         if isinstance(decision, Trial) and (finding := self.newcomers.relapse()):
             return finding
-        if isinstance(decision, Trial) and self.newcomers.settle():
+        # To turn newcomers away would put off for ever the trial that a retry has called for.
+        may_blame = isinstance(decision, Trial) and not self._history.audits.retried
+        if may_blame and self.newcomers.settle():
             return EndOfView(self.newcomers.story)
         if isinstance(decision, View) and (why := self._history.objection_to_size(decision)):
             raise MustHalt(Exit.USAGE, why)

@@ -12,7 +12,7 @@ from heapq import nsmallest
 from typing import Any, NamedTuple
 
 from samestep.core.entries import Timing
-from samestep.core.errors import Exit
+from samestep.core.errors import Cause, Exit
 from samestep.core.messages.agents import ResultList, Stall, Trust, Vote
 from samestep.core.messages.audits import Report
 from samestep.core.messages.workers import Contribution, Done, Result, Waiting
@@ -342,6 +342,7 @@ class Attempt:
             f"step {self.step}: a retry gave other bits for key {label(name)!r}, so the "
             "program's compute is not deterministic, or depends on something that is missing from "
             f"`state`, such as a random generator of its own.{where}",
+            Cause.OTHER_RETRY,
         )
 
 

@@ -137,6 +137,9 @@ class Heartbeats:
     def forget_trouble(self) -> None:
         """Call on entering a new view."""
         self.trouble, self._unreachable = "", set()
+        # If the leader has not voided the step's earlier results, the next try meets them again.
+        if self.failure and self.failure.cause is Cause.OTHER_RETRY:
+            self.failure = None
 
     def forget_misfit(self) -> None:
         """Call on entering a view that runs that step again."""

@@ -193,6 +193,8 @@ _RESTARTED = "A worker was started anew"
 def explained(exit_order: ExitOrder, history: History) -> str:
     """A halt's reason, with what only the history can add. Any machine may have found the cause."""
     reason = with_last_restart(exit_order, history)
+    if (retried := history.audits.retried) and exit_order.code is Exit.NOT_REPRODUCIBLE:
+        reason = f"{retried.difference} A replay was to settle that, but: {reason}"
     known, is_open = history.suspects, exit_order.cause not in (Cause.NEEDS_FORK, Cause.SPOILT)
     is_open &= exit_order.code is Exit.NOT_REPRODUCIBLE
     if known.in_review and not is_open:

@@ -12,9 +12,11 @@ from samestep.core.entries import (
     Timing,
     View,
 )
+from samestep.core.errors import Cause
 from samestep.core.messages.agents import (
     Action,
     Directive,
+    ExitOrder,
     Heartbeat,
     KnownWork,
     ListAgain,
@@ -24,7 +26,7 @@ from samestep.core.messages.agents import (
 )
 from samestep.protocol.agreement import Agreement
 from samestep.protocol.layout import among_contributors, may_leave_one, vote_heads
-from samestep.protocol.leader.integrity import odd_states, proofs, suspects
+from samestep.protocol.leader.integrity import odd_states, proofs, retries, suspects
 from samestep.protocol.leader.integrity.audits import Audits
 from samestep.protocol.leader.membership import departures, entering, first_rank
 from samestep.protocol.leader.membership.cover import Cover
@@ -55,6 +57,7 @@ class Running:
         self._told_at: int | None = None  # The first step that began after it knew of those.
         self._tally = self._last_tally = Tally(view.number, view.start)
         self._misfit: Heartbeat | None = None  # The first that has one.
+        self._other_retry: ExitOrder | None = None  # Likewise.
         self._witness: int | None = None
         self._hashes = self._marks = False
         self._parting: EndOfView | None = None  # It waits until the ranks have compared states.
@@ -119,6 +122,8 @@ class Running:
             self._monitor.hear(message)
             if message.misfit and message.machine.id in self._term.members:
                 self._misfit = self._misfit or message
+            if message.failure and message.failure.cause is Cause.OTHER_RETRY:
+                self._other_retry = self._other_retry or message.failure
             self._has_lost_keeper |= self._loses_keeper(message)
             if self._cover.hear(message):
                 self._term.tell_all(replace(self._term.directive, held_back=self._cover.held_back))
@@ -133,7 +138,7 @@ class Running:
             if isinstance(message, Heartbeat) and self._tally.unlisted.intersection(vote.listers):
                 self._term.port.send(message.machine.id, ListAgain(vote.view, self._tally.step))
         is_urgent = self._may_admit or bool(self._monitor.fault) or self._has_lost_keeper
-        is_urgent |= self._misfit is not None
+        is_urgent |= self._misfit is not None or self._other_retry is not None
         return (vote is not None and self._all_voted) or is_urgent
 
     def _loses_keeper(self, heartbeat: Heartbeat) -> bool:
@@ -149,6 +154,8 @@ class Running:
         term, monitor = self._term, self._monitor
         if self._misfit:
             return odd_states.judge_misfit(term, self._view, self._misfit, self._last_tally.since)
+        if self._other_retry:
+            return retries.settle(term, self._view, self._tally, self._other_retry)
         if self._tally.difference:  # Nothing else may end the view, or that would be forgotten.
             return self._count_votes(review=review)
         if self._view.shards and self._view.behind and not self._cover.is_on(term.directive.step):
@@ -184,6 +191,7 @@ class Running:
             slots = term.directive.slots
             if term.directive.action is Action.RUN and not self._tally.holds_each_once(slots):
                 return EndOfView(f"a slot of step {self._tally.step} was not computed exactly once")
+            self._tally.dispute = self._tally.dispute or retries.dispute(term.history)
             if objection := self._audits.judge(self._tally):
                 return objection
             if self._marks and survivor.moves_mark(term, self._tally):
