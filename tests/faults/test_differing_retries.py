@@ -3,6 +3,7 @@
 import pytest
 
 from tests.interface.small_jobs import result, run
+from tests.open.expected import expect, open_bug
 
 pytestmark = pytest.mark.slow
 PROGRAM = """
@@ -39,6 +40,15 @@ def test_a_retry_that_mends_a_wrong_sum_goes_on(shell, machines, workers):
     (shell.folder / "train.py").write_text(PROGRAM % "is_last and is_first_try")
     done = run(shell, "--machines", machines, workers=workers)
     assert result(done) == 8 and "a retry gave other bits" in done.err
+
+
+@open_bug("retry-beside-a-faulty-machine")
+def test_so_it_does_beside_a_lone_survivor(shell):
+    (shell.folder / "train.py").write_text(PROGRAM % "is_last and is_first_try")
+    job = shell.start("run", "--dir", "run", "--coordinators", 1, "--workers", 2, "train.py")
+    if code := job.process.wait():
+        assert "step 5: a retry gave other bits" in job.ends_with(4).err
+    expect(code == 0)
 
 
 def test_a_retry_that_a_replay_does_not_confirm_halts_the_job(shell):

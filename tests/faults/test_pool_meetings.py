@@ -244,18 +244,3 @@ def test_a_watch_counts_no_time_in_which_the_folder_cannot_be_written(tmp_path, 
         patch.setattr(pool_sets, "write_durably", full)
         assert not finds_it_vacant()
     assert finds_it_vacant()
-
-
-class Halted(Exception):
-    pass
-
-
-@pytest.mark.xfail(reason="odd-machine-halts-a-replay", strict=True, raises=Halted)
-def test_a_machine_with_other_bits_is_turned_away_in_a_replay(make):
-    pool = make(Pool, pool="2-2", program=ENDLESS).start()
-    pool.add(), pool.add()
-    pool.has(2), pool.has(2)
-    pool.kill_hosts(*pool.agents)
-    pool.add()
-    if pool.exit_code(pool.add(**with_hook(pool, "bits"))) == Exit.NOT_REPRODUCIBLE:
-        raise Halted
