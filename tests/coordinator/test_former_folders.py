@@ -23,8 +23,9 @@ def test_a_read_that_hangs_is_named(tmp_path, monkeypatch):
         return fetch(*arguments)
 
     monkeypatch.setattr(former_folders, "_fetch", impatiently)
+    move = former_folders.bring_checkpoints(history, [str(old)], tmp_path / "new", is_moving=True)
     with pytest.raises(DataError, match=f"step 3 in {old} has not answered"):
-        asyncio.run(former_folders.bring_checkpoints(history, [str(old)], tmp_path / "new"))
+        asyncio.run(move)
     file.write_bytes(b"")  # This ends the thread that reads it.
 
 
