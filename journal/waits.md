@@ -59,8 +59,3 @@ The leader works out its reasons at every tick, and a new leader begins its cloc
 | The reader of its output | A deadline with no byte | It goes on |
 | A corpus or a manifest | 15 s. In a pool none, by design | A crash. A pool turns away a machine that alone cannot read |
 | `prepare` | A proven deadlock, or [ten minutes of sleep](bugs/prepare-hangs-on-other-pools.md) | A new worker, and then a halt |
-
-## Where the rule is not kept
-
-None of these was tried on real processes.
-
