@@ -36,4 +36,6 @@ A view that only saves now keeps its workers. [A restarted witness](bugs/restart
 
 The Trainer and `samestep.torch` are not the program's own code, and do not read the flag. The fault tests' programs record the private one, so that they still test recovery with no replay.
 
+A test of resumes found a regression: the self-test's restart counted as the loss of a keeper. All workers went back, so the test compared nothing. All ranks have voted on that step, so it now counts as no loss.
+
 **What is left.** The promise does not cover a pass that was lost before an edit added the flag, or before a library first read it.

@@ -12,7 +12,7 @@ def test_a_survivor_that_takes_a_lost_rank_has_that_ranks_pass_named(make, fault
     job.program["slots"] = 6
     trap = job.trap("between", 5, 2)
     job.start("coordinator-0", "agent-0")
-    job.options["workers"] = 3
+    job.options["workers"] = 4  # So the survivor is never rank 0, which would restart it.
     job.start("agent-1").caught(trap)
     job.options["workers"] = 2  # An even machine gets the first ranks.
     job.restart("agent-1")

@@ -49,3 +49,10 @@ def test_a_program_that_only_speaks_of_replays_pays_for_none(shell):
     write(shell, before="import samestep.torch", loop=loop)
     done = run(shell, workers=3)
     assert NOTICE not in done.err and done.out.count("pass") == 12
+
+
+def test_such_a_program_still_has_its_self_test(shell):
+    loop = "state['w'] += libc.rand() * (n >= 5); step.replayed"
+    write(shell, before="import ctypes; libc = ctypes.CDLL(None)", loop=loop)
+    run(shell, "--until", 5, workers=3, code=75)
+    assert "started anew at step 5" in run(shell, workers=3, code=4).err

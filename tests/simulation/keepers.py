@@ -21,7 +21,7 @@ from .world import require
 BUGS = {
     "a keeper begins afresh": (carried.keepers, "*found, ", ""),
     "no rank is a keeper": (carried.keepers, wrappers.gives(frozenset())),
-    "a first change is not foreseen": (carried.keepers, ", *history.checks.foreseen.values()", ""),
+    "a first change is not foreseen": (carried.keepers, ", *foreseen", ""),
 }
 
 

@@ -206,7 +206,7 @@ def test_a_resize_waits_for_a_worker_that_follows_alone(size):
 
 @pytest.mark.parametrize("balance", [False, True])
 def test_a_shrink_keeps_a_machine_that_has_the_state(balance):
-    job = job_at(10, balance=balance)
+    job = job_at(10, workers=(3, 3), balance=balance)  # Its first worker restarts as rank 0.
     world, history, first = job.world, job.referee.history, agent_at(job, 0)
     first.die()
     first.home.files.clear()

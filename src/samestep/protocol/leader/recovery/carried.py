@@ -17,9 +17,9 @@ from collections.abc import Collection, Iterable, Sequence
 from itertools import takewhile
 
 from samestep.core.carried import MADE, OLDER, READ, listed, remedy_for_effects
-from samestep.core.entries import Machine, Policy, Recover, StateSource
+from samestep.core.entries import Machine, Policy, Recover, Restart, StateSource
 from samestep.core.errors import Exit
-from samestep.core.keepers import of_higher_ranks
+from samestep.core.keepers import PASSES, of_higher_ranks
 from samestep.core.messages.agents import Findings, Heartbeat, Trust
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History
@@ -84,7 +84,12 @@ def keepers(history: History, policy: Policy) -> set[int]:
     if not _is_guarded(policy):
         return set()
     found = (range(each.first, each.last + 1) for each in history.checks.keepers.values())
-    return set[int]().union(*found, *history.checks.foreseen.values())
+    # All ranks have voted on a self-test's step, so the one that it restarts loses no pass.
+    is_testing = history.trial is not None and history.trial.restart is Restart.LAST_RANK
+    foreseen = (
+        x for name, x in history.checks.foreseen.items() if name != PASSES or not is_testing
+    )
+    return set[int]().union(*found, *foreseen)
 
 
 def has_lost_keeper(history: History, policy: Policy, heartbeat: Heartbeat) -> bool:
