@@ -27,7 +27,20 @@ one that has the piece, or a partner. The fullest machine gives first, only to t
 
 With 3,173 pieces, one loss among 1,000 took over 20 s, and now takes 0.09 s. The slowest of the eight changes takes 0.19 s.
 
-**What it cost.** The fullest machine holds the same in each row. In `experiments/placement_walk.py`, a newcomer among 22 to 32 machines moves 1.16 times the least where it moved 1.14, and 1.61 for 1.49 with three zones. The other figures are within 0.03.
+**A regression, and an old weakness.** The first version failed the test of the large target's memory. When 15 machines became 16, one gave pieces away and then took others, and needed room for 242 at once, where 1.2 shares are 182.
+The old code had passed that walk by luck. The most that one machine needs, in 24 such walks:
+
+| Version | Walks above 182 | Worst |
+| --- | --- | --- |
+| Before | 11 | 252 |
+| The first version | 7 | 249 |
+| `dissolve` counts what a machine has given up, which was the first guess | 6 | 249 |
+| `level` asks last those that have given | 8 | 204 |
+| **Both** | 0 | 182 |
+
+With both, the times above are up to 0.03 s longer, and the slowest change takes 0.22 s.
+
+**What it cost.** The fullest machine holds the same in each row. In `experiments/placement_walk.py`, a change moves up to 0.04 times the least more than before.
 
 **What stays.** No machine takes a piece that would put it over 1.2 shares. In the last row a share is about two pieces, so the first four machines keep 29 shares, before and after. That is far less than they held.
 

@@ -153,6 +153,17 @@ def test_long_churn_leaves_few_copysets_and_moves_little(zones):
     assert moved <= 1.25 * least
 
 
+@pytest.mark.parametrize("seed", range(12))
+def test_a_machine_that_gives_pieces_to_a_newcomer_needs_no_more_room_for_the_move(seed):
+    draw, pool, before, had = random.Random(seed), [], None, {}
+    for size in 32, 26, 15, 16:
+        pool = draw.sample(pool, min(size, len(pool))) + machines(size - len(pool))
+        before = place(dict(enumerate(pool)), 3, [1] * 760, before, had), pool
+        has = stock_of(*before)
+        assert max(len(has[x] | had.get(x, set())) for x in pool) <= 1.2 * 3 * 760 / 15
+        had = has
+
+
 @contextmanager
 def at_most_lines(limit):
     lines, before = count(), sys.gettrace()

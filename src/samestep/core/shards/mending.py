@@ -11,7 +11,7 @@ from bisect import bisect_left, insort
 from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping, Sequence
 from heapq import heapify, heappop, heappush
-from itertools import chain, takewhile, zip_longest
+from itertools import chain, zip_longest
 
 Copyset = frozenset[int]
 
@@ -76,12 +76,17 @@ class _Mending:
         self._sizes = Counter[Copyset]()  # and those pieces' elements.
         self._groups_at: dict[int, dict[Copyset, None]] = {place: {} for place in zones}
         self._loads = _Loads(zones)
+        self._had: dict[int, Copyset] = {}  # Each piece's holders at first.
+        self._given = Counter[int]()  # By place, the elements that it had and is to give up.
         self._share = share = sum(lengths) * copies / len(zones)
         self._most, self._least = FULLEST * share, EMPTIEST * share
 
     def put(self, piece: int, new: Copyset) -> None:
         length, old = self._lengths[piece], self.sets.get(piece, frozenset())
+        had = self._had.setdefault(piece, new)
         if piece in self.sets:
+            for place in (old ^ new) & had:
+                self._given[place] += -length if place in new else length
             self._sizes[old] -= length
             del self._groups[old][piece]
             if not self._groups[old]:
@@ -176,7 +181,7 @@ class _Mending:
             others.sort(key=self._size, reverse=True)
             pieces = [*self._groups.get(old, ())]
             for piece in pieces:
-                fitting = (x for x in others if all(self._fits(piece, at) for at in x - old))
+                fitting = (x for x in others if all(self._has_room(piece, at) for at in x - old))
                 self.put(piece, next(fitting, old))
             for piece in pieces if old in self._groups else ():  # No part of it is worth moving.
                 self.put(piece, old)
@@ -202,10 +207,11 @@ class _Mending:
         return taker
 
     def _takers_from(self, giver: int) -> list[int]:
-        """Those that could take the giver's shortest piece."""
+        """Those that could take the giver's shortest piece. Any that has given comes later."""
         pieces = chain.from_iterable(self._groups[each] for each in self._groups_at[giver])
         shortest = min(map(self._lengths.__getitem__, pieces), default=0)
-        return [*takewhile(lambda x: self._movable(giver, x) >= shortest, self._takers())]
+        takers = (x for x in self._takers() if self._movable(giver, x) >= shortest)
+        return sorted(takers, key=lambda x: self._loads[x] + self._given[x])
 
     def _movable(self, giver: int, taker: int) -> float:
         """Each move narrows the gap between two machines, so the moves come to an end."""
@@ -237,6 +243,11 @@ class _Mending:
     def _fits(self, piece: int, place: int) -> bool:
         load = self._loads[place]
         return not load or load + self._lengths[piece] <= self._most
+
+    def _has_room(self, piece: int, place: int) -> bool:
+        """A machine keeps what it gives up until the step has ended, so that takes room too."""
+        kept = 0 if place in self._had[piece] else self._given[place]
+        return self._loads[place] + kept + self._lengths[piece] <= self._most
 
     def _size(self, copyset: Copyset) -> int:
         return self._sizes[copyset]
