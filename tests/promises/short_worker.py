@@ -97,12 +97,12 @@ def update(grad):
 
 
 def is_time_to_break(step):
-    if kind == "break on an evaluation" and step.number % 2 == turn % 2 and not step.replayed:
+    if kind == "break on an evaluation" and step.number % 2 == turn % 2 and not step._replayed:
         held_out = samestep.Manifest.from_counts([9])
         sums = job.evaluate(held_out, lambda part: {"x": state["step"] - 1}, batch=3, name="x")
         return sums["x"] == 3 * turn
     return step.number == turn and (
-        kind in ("break", "exit 0") or (kind == "guarded break" and not step.replayed)
+        kind in ("break", "exit 0") or (kind == "guarded break" and not step._replayed)
     )
 
 
@@ -127,14 +127,14 @@ with samestep.join(data, seed=1, global_batch=8, slots=4, state=state, **setting
                 state["ballast"][-7] += 1
             if kind == "nan":
                 state["weights"][3] = np.nan
-            if kind == "exit" and not step.replayed:
+            if kind == "exit" and not step._replayed:
                 sys.exit("the loss diverged")
             if kind == "lonely break" and job.rank == plan["odd rank"]:
                 break
-        if step.number in plan["named"] and not step.replayed:
+        if step.number in plan["named"] and not step._replayed:
             job.checkpoint("best")
         strike("after the update", step.number)
-        if not step.replayed:
+        if not step._replayed:
             (marks / f"passed-{step.number}-{job.rank}").touch()
         if is_time_to_break(step):
             strike("at the break", step.number)

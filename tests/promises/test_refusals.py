@@ -46,7 +46,7 @@ with samestep.join(data, global_batch=20, state=state, **settings) as job:
             continue
         state["weights"] += grad
         state["momentum"] += flaw == "drift" and step.number == 9 and step.rank == 1
-        if flaw == "replay" and step.number == 20 and not step.replayed:
+        if flaw == "replay" and step.number == 20 and not step._replayed:
             os.kill(os.getpid(), signal.SIGKILL)
 """
 

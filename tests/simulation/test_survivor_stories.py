@@ -306,7 +306,12 @@ def test_a_change_is_not_copied_to_a_spare_of_another_size(place):
         assert stops_at(job, 21)
 
 
-def test_a_new_rank_0_that_was_named_as_the_witness_has_a_stand_in():
+@pytest.mark.parametrize("is_foreseen", [True, False])
+def test_a_new_rank_0_that_was_named_as_the_witness_has_a_stand_in(monkeypatch, is_foreseen):
+    if not is_foreseen:  # As if a heartbeat from before the restart had come late.
+        monkeypatch.setattr(
+            "samestep.protocol.leader.membership.first_rank.starts_again", lambda *_: False
+        )
     job = new_job(workers=(2, 2, 2), slots=12, steps=30)
     job.homes["spare"] = type(job.homes["a0"])("spare", 1)
     assert job.world.run(60, lambda: job.referee.history.cursor)
