@@ -14,6 +14,8 @@
 
 **What failed.** I first refused any slot that did not count as audited. That refused `train(shard=True)` in an epoch's last step: an empty slot gives a few bytes before the first wait, and more for the loss's sums after it. To weigh them over all slots let through a program in which only slot 0 waits early. They are now weighed against the largest slot, and only in a function of whole steps.
 
+The check of the promises then halted at step 146 under `--audit 0.3`, where one slot gave a large array late. Samples promise no particular slot, so they now refuse late bytes only while no slot has passed.
+
 **Left.** Under `balance`, a step in which all machines but one follow is not audited.
 
 **Tests.** Those of `tests/audits/test_audited_jobs.py` that end in `are_refused`, and `test_a_repeat_that_fails_once_is_made_again`.

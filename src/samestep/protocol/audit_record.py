@@ -33,6 +33,7 @@ class AuditRecord:
         self.credit = 0.0  # See `Audited`.
         self.turn = 0
         self.knows_program = False  # Whether its last commit was open to audits.
+        self.has_passed = False  # Whether any slot of this program has passed an audit.
         self.voids = 0  # How many attempts have been thrown away for their results.
         self.doubt: Doubt | None = None  # It is set until its step is committed.
         self.is_disputed = False  # Whether that awaits a third opinion.
@@ -113,7 +114,7 @@ class AuditRecord:
                 self._drop_doubt()
             case Start():
                 self._drop_doubt()
-                self.knows_program = False
+                self.knows_program = self.has_passed = False
             case Fork():
                 self._drop_doubt()
                 self._machines, self._passes, self._unaudited = (), {}, {}
@@ -156,6 +157,7 @@ class AuditRecord:
         if (audited := commit.audited) is None:
             return
         self.turn += bool(audited.passed)
+        self.has_passed |= any(audited.passed)
         self.credit = audited.credit
         self.held = audited.held or self.held
         for dtype, norm in audited.norms.items():

@@ -137,6 +137,9 @@ class Audits:
     def _shortfall(self, tally: Tally, slots: dict[int, list[Said]]) -> Doubt | None:
         """A repeat may fail once for a passing cause, such as a read, or a faulty machine."""
         unchecked = verdicts.unchecked(slots, is_by_step=self._is_by_step)
+        has_passed = self._record.has_passed or any(map(verdicts.has_passed, slots.values()))
+        if has_passed and self._fraction < 1:  # Samples promise no particular slot.
+            unchecked = [x for x in unchecked if any(x in y.errors for y in tally.audits.values())]
         if not (unchecked and self._is_asked):
             return None
         if not (self._record.doubt and self._record.doubt.cause is Grounds.UNCHECKED):

@@ -89,7 +89,7 @@ class Delivery:
             history = self._history
             may_review = history.view is not None and len(history.view.machines) >= LEAST_MACHINES
             compared = max(history.checks.step, history.origin)
-            self._settle(entry.step, self._owing, compared if may_review else entry.step)
+            self._settle(entry.step, self._owing, compared if may_review else history.cursor)
         elif isinstance(entry, Delivered) and self.is_pending and (view := self._history.view):
             for machine in view.machines:
                 self._port.send(machine.id, MetricRows(view.number, entry.step, ()))
