@@ -273,3 +273,23 @@ def test_workers_that_have_no_slot_audit_too(shell, arguments):
 @pytest.mark.parametrize("options", [("--audit=2",), ("--audit=nan",), (*ALL, "--recover=origin")])
 def test_an_audit_that_cannot_be_made_is_refused(shell, options):
     assert "--audit" in shell.run("run", "--dir", "job", *options, SCRIPT, code=2).err
+
+
+def test_no_reader_gives_a_state_that_a_dispute_of_two_machines_puts_in_doubt(shell):
+    fault = "--factor=2 if step >= 8 and slot // 3 != first_rank else 1"
+    options = "--audit", 0.05, "--keep-every", 6
+    run = Run(shell, "plain", fault, options=options, machines=2, codes=[4])
+    job, (advice,) = run.folder / "job", {*re.findall(r"fork RUN --at \d+", run.err)}
+    assert "no third machine" in run.err
+    for line in ("export", job, "-o", "out"), ("fork", job, "--at", 6, "--dir", "new"):
+        assert advice in shell.run(*line, code=2).err
+    shell.run(*advice.replace("RUN", str(job)).split(), "--dir", "new")
+    resume = "run", "--dir", job, "--machines", 2, "--audit", 0
+    shell.run(*resume, SCRIPT, "plain", fault, cwd=run.folder)
+    shell.run("export", job, "-o", "out")
+
+
+def test_no_machine_covers_alone_if_every_slot_is_to_be_audited(shell):
+    late = "__import__('time').sleep(2 if (machine, step) == (1, 8) and once() else 0.03)"
+    run = Run(shell, "plain", "--balance", f"--factor={late} or 1", options=ALL, machines=2)
+    assert [sum(run.passed.get(step, ())) for step in range(12)] == [6] * 12

@@ -2,8 +2,7 @@
 
 import pytest
 
-import samestep
-from tests.interface.small_jobs import run, write
+from tests.interface.small_jobs import write
 from tests.launcher.test_until_before_an_edit import launch_back_with_other_arguments
 from tests.open.expected import expect, open_bug
 
@@ -27,14 +26,3 @@ def test_a_kill_is_survived_after_a_subprocess_has_rewritten_an_input_read_by_de
     if code := job.process.wait():
         assert code == 2 and "latest.txt has changed" in job.err
     expect(code == 0)
-
-
-@open_bug("until-rebuilds-an-unrecorded-state")
-def test_until_an_earlier_step_saves_the_state_that_the_job_had(shell):
-    before = 'state["large"], rate = np.zeros(3 << 20), int(os.environ.get("RATE", 0))'
-    write(shell, before=before, loop="state['large'][0] = rate * (n == 2)")
-    shell.environment["RATE"] = "1"
-    run(shell, workers=1)
-    del shell.environment["RATE"]
-    run(shell, "--until", 3, workers=1, code=75)
-    expect(samestep.load_state(shell.folder / "run", 3)["large"][0] == 1)

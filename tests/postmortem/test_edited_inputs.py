@@ -33,7 +33,8 @@ def settings(shell):
 def test_a_harmless_change_of_settings_allows_any_earlier_step(shell, settings):
     settings.write_text('{"2": 7, "steps": 99}')
     run(shell, "--until", 3, workers=1, code=75)
-    assert samestep.load_state(shell.folder / "run", 3)["large"][0] == 7
+    with pytest.warns(UserWarning, match="--until has rebuilt"):
+        assert samestep.load_state(shell.folder / "run", 3)["large"][0] == 7
     kept = [each.read_text() for each in shell.folder.glob("home/*/inputs/*")]
     assert sorted(kept, key=len) == ['{"2": 7}', settings.read_text()]  # Each that a run read.
 

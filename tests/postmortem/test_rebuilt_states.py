@@ -12,8 +12,9 @@ from samestep.postmortem.ledger_reader import LedgerReader
 from samestep.storage.run_files import RunFiles
 from tests.interface import small_jobs
 from tests.interface.small_jobs import status, write
+from tests.interface.test_carried_data import edit
 
-pytestmark = pytest.mark.slow
+pytestmark = [pytest.mark.slow, pytest.mark.filterwarnings("ignore:--until has rebuilt")]
 
 run = partial(small_jobs.run, workers=3)  # Two workers would record every state.
 LARGE = "state['large'], state['average'] = np.zeros(3 << 20), 0.0"  # Recorded every 32 steps.
@@ -231,3 +232,42 @@ def test_an_edit_whose_trace_is_gone_by_the_next_recorded_state_saves_nothing(sh
         assert "step 10: the state is not" in run(shell, "--until", 10, code=4).err
         assert 10 not in status(shell)["checkpoints"]
         run(shell)
+
+
+def test_a_state_that_only_until_has_rebuilt_never_passes_for_the_jobs(shell):
+    loop = f"state['average'] = float({RATE} * (n == 9)); assert n < 11 or not {RATE}"
+    write(shell, before=LARGE, loop=loop, steps=20)
+    shell.environment["RATE"] = "1"
+    run(shell, workers=1, code=1)
+    del shell.environment["RATE"]
+    run(shell, "--until", 10, workers=1, code=75)
+    assert "nothing could check" in shell.run("export", "run", "-o", "out", code=2).err
+    with pytest.warns(UserWarning, match="nothing could check"):
+        average(shell, "run", 10)
+    refused = shell.run("fork", "run", "--at", 10, "--dir", "fork", code=2)
+    assert forked_as_told(shell, refused.err) == advised_fork(shell, 12, folder="other") < 10
+
+
+def forked_as_told(shell, message):
+    at = re.findall(r"[Ff]ork (?:it |RUN )?--at (\d+)", message)[-1]
+    shell.run("fork", "run", "--at", at, "--dir", "fork")
+    return int(at)
+
+
+def test_the_fork_that_a_missing_checkpoint_names_leads_to_its_step(shell):
+    program(shell)
+    run(shell)
+    missing = shell.run("export", "run", "--step", 40, "-o", "out", code=1)
+    assert forked_as_told(shell, missing.err) == 32 and "--until 40" in missing.err
+    run(shell, "--until", 40, folder="fork", code=75)
+    assert average(shell, "fork", 40) == true_average(40)
+
+
+def test_the_fork_that_the_modes_of_a_last_pass_call_for_is_accepted(shell):
+    pytest.importorskip("torch")
+    model = "import torch; state['model'] = model = torch.nn.Dropout()"
+    write(shell, before=f"{LARGE}\n{model}", loop="model.train(n < 11)")
+    run(shell, workers=1)
+    shell.run("fork", "run", "--at", 12, "--dir", "late")
+    edit(shell, "slots=4", "slots=4, steps=14")
+    assert forked_as_told(shell, run(shell, workers=1, folder="late", code=2).err) < 12

@@ -46,7 +46,7 @@ class AuditReferee(Referee):
     def reported(self, index, entry):
         job, events = self._job, self._world.events
         match entry:
-            case Commit(audited=audited) if self._has_two_voters(entry.step):
+            case Commit(audited=audited) if self._may_audit(entry.step):
                 require(audited, f"step {entry.step} was not open to audits")
                 is_whole = sum(audited.passed) == entry.slots
                 events["step audited whole" if is_whole else "sample"] += any(audited.passed)
@@ -64,10 +64,12 @@ class AuditReferee(Referee):
             self._has_unaudited |= not entry.audited or sum(entry.audited.passed) < entry.slots
         super().reported(index, entry)
 
-    def _has_two_voters(self, step):
+    def _may_audit(self, step):
+        """A job that audits every slot must not let all of its machines but one follow."""
         view = self.history.view
         ranks = self._computed.get((view.number, step), set())
-        return sum(not ranks.isdisjoint(each) for each in ranks_by_place(view)) > 1
+        voters = sum(not ranks.isdisjoint(each) for each in ranks_by_place(view))
+        return voters > 1 or (voters and view.machines[1:] and self._job.policy.audit == 1)
 
     def _halted(self, halt):
         history = self.history

@@ -129,6 +129,11 @@ class Policy(Record, frozen=True):
     def heartbeat_s(self) -> float:
         return min(self.machine_timeout_s / 10, self.deadline_s / 4, 1.0)
 
+    @property
+    def least_at_work(self) -> int:
+        """How few machines may compute a step while the rest follow. One alone can audit none."""
+        return max(self.min_machines or 1, 2 if self.audit == 1 else 1)
+
     def keeps(self, step: int) -> bool:
         """Whether `keep_every` asks for a checkpoint of this step."""
         return self.keep_every is not None and step > 0 and step % self.keep_every == 0

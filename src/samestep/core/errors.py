@@ -52,6 +52,7 @@ class Cause(StrEnum):
     OTHER_RETRY = auto()  # A step's retry has given other results than an earlier try.
     OTHER_STATE = auto()  # A replay has rebuilt another state than the job had.
     UNRECORDED = auto()  # Nothing can vouch for the state that a changed program rebuilds.
+    DISPUTED = auto()  # Two machines gave other bits for a slot. The reason names a fork, too.
     NEEDS_FORK = auto()  # Committed steps may be wrong, and the reason names a fork before them.
     SPOILT = auto()  # A review has shown that one is wrong. Only such a fork gets past that.
 

@@ -220,7 +220,8 @@ def _copy_checkpoint(
     if named.state and named.state.mixed_modes:
         raise UsageError(
             f"the job stopped before step {step} with its ranks in different train or eval modes, "
-            f"so a fork would not know which to train in. Fork it --at {step - 1}"
+            "so a fork would not know which to train in. "
+            f"Fork it --at {history.fork_point(step - 1)}"
         )
     for problem in Checkpoints([folder]).fetch([file], store, job=job).values():
         raise problem

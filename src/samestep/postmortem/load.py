@@ -15,6 +15,7 @@ from samestep.core.reduce.combine import Bytes
 from samestep.core.reduce.spec import spell
 from samestep.postmortem.doubts import doubt_about
 from samestep.protocol.history import History
+from samestep.protocol.leader.integrity.proofs import fork_before
 from samestep.protocol.retention import File
 from samestep.state import piece_file
 from samestep.state.state import arrays_under, decode, sharded_axes, unversioned
@@ -125,9 +126,10 @@ def find_checkpoint(
     found = [file for file in store.paths() if file in holding.get(file[0], ())]
     kept = {at for at, _ in found}
     if step not in kept:  # It is an error, so that an older model never passes for the newest.
+        rest = f", if you run it with --until {step}" * (history.fork_point(step) < step)
         raise DataError(
             f"{files.location} holds no checkpoint of step {step}. Its checkpoints are of steps "
-            f"[{spell(kept)}]; `samestep fork RUN --at {step} --dir NEW` rebuilds a recorded state"
+            f"[{spell(kept)}]; {fork_before(history, step)} makes a job that has one{rest}"
         )
     *firsts, last = (file for file in holding[step] if file in found)
     file = next((each for each in firsts if store.sound_copy(*each)), last)

@@ -116,6 +116,8 @@ class History:
         # The steps of those whose carried data is not the job's, each with the first step that
         # cannot be reached from it. Their states are sound.
         self.outdated: dict[int, int] = {}
+        # The steps of those that `--until` has rebuilt, where the ledger had no state to compare.
+        self.unchecked: set[int] = set()
         self.named: dict[str, int] = {}  # The step of each checkpoint that the program has named.
         # The ledger's index of each evaluation, by step and key.
         self.evaluations: dict[int, dict[int, int]] = {}
@@ -378,6 +380,7 @@ class History:
                 self.finished &= self.limit == self.cursor
                 self._plan_slots(entry)
             case Checkpoint():
+                self._note_rebuilt(entry.step)
                 self.checkpoints[entry.step] = entry
                 self.retention.add(index, entry)
                 self._ahead.discard(entry.step)
@@ -466,6 +469,19 @@ class History:
     def names_of(self, step: int) -> tuple[str, ...]:
         """The names that the checkpoint of this step holds now."""
         return tuple(sorted(name for name, at in self.named.items() if at == step))
+
+    def fork_point(self, step: int) -> int:
+        """The latest step up to this one at which a fork can begin, since its state is recorded."""
+        is_open = step >= self.cursor and self.cursor not in self.checkpoints
+        found = self.checks.last_up_to(max(self.cursor - 1, 0) if is_open else step)
+        return self.fork_point(found - 1) if found in self.unchecked else max(found, self.origin)
+
+    def _note_rebuilt(self, step: int) -> None:
+        """Any other checkpoint of a replay has a state that the job then goes on from."""
+        until = self.view.policy.until if self.view and self.view.policy else None
+        is_known = step in self.checkpoints or self.checks.last_up_to(step) == step
+        if step == until and self.origin < step < self.cursor and not is_known:
+            self.unchecked.add(step)
 
     def _doubt_rows(self) -> None:
         """A wrong state may have given the metrics of every pass since the last comparison."""

@@ -34,6 +34,7 @@ class SuspectRecord:
         self.in_review: list[Finding] = []
         self.tie: Tie | None = None  # It is set until a finding breaks it.
         self.failure = ""  # Why a review has failed. Only a fork gets past that.
+        self.dispute = ""  # Why the job halted with none to blame for a slot, until it goes on.
         self._machines: tuple[Machine, ...] = ()  # Of the last view that had several.
         self._company: dict[str, set[str]] = {}  # By a suspect's home, those seen beside it.
         self._run = 0
@@ -102,7 +103,7 @@ class SuspectRecord:
             self._found_in = self._view
         match entry:
             case Commit() | Trial() | Finish():
-                self.in_review, self.tie = [], None
+                self.in_review, self.tie, self.dispute = [], None, ""
             case View():
                 self._view = entry.number
                 self._machines = entry.machines if entry.machines[1:] else self._machines
@@ -123,6 +124,8 @@ class SuspectRecord:
                     self.in_review.append(each)
             case Halt(cause=Cause.SPOILT):
                 self.failure = entry.reason
+            case Halt(cause=Cause.DISPUTED):
+                self.dispute = entry.reason
             case Halt(acquits=True):
                 settled = (x for x in self.latest.values() if x not in self.in_review)
                 self.latest = {each.machine.home: each for each in settled if each.is_final}
@@ -131,5 +134,5 @@ class SuspectRecord:
             case Run() if entry.number != self._run:
                 self._run, self.of_run, self.kept_out = entry.number, set(), set()
             case Fork():
-                self.failure = ""
+                self.failure = self.dispute = ""
                 self.latest, self.counts, self.in_review, self.tie = {}, Counter(), [], None

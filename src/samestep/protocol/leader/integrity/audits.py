@@ -255,7 +255,7 @@ class Audits:
             Exit.NOT_REPRODUCIBLE,
             f"{self._difference(said, remark)} If it is hardware, earlier steps may be wrong too, "
             f"so go on from before those, on sound machines, with {fork}.",
-            Cause.NEEDS_FORK,
+            Cause.DISPUTED,
         )
 
     def _difference(self, said: list[Said], remark: str = "") -> str:

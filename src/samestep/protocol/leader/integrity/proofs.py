@@ -195,8 +195,8 @@ def explained(exit_order: ExitOrder, history: History) -> str:
     reason = with_last_restart(exit_order, history)
     if (retried := history.audits.retried) and exit_order.code is Exit.NOT_REPRODUCIBLE:
         reason = f"{retried.difference} A replay was to settle that, but: {reason}"
-    known, is_open = history.suspects, exit_order.cause not in (Cause.NEEDS_FORK, Cause.SPOILT)
-    is_open &= exit_order.code is Exit.NOT_REPRODUCIBLE
+    names_fork = exit_order.cause in (Cause.DISPUTED, Cause.NEEDS_FORK, Cause.SPOILT)
+    known, is_open = history.suspects, exit_order.code is Exit.NOT_REPRODUCIBLE and not names_fork
     if known.in_review and not is_open:
         return exit_order.reason
     if known.in_review:
@@ -221,8 +221,8 @@ def fork_command(step: int) -> str:
 
 
 def fork_before(history: History, step: int) -> str:
-    """A fork that computes this step anew. It must begin at a state that the ledger has."""
-    return fork_command(max(history.checks.last_up_to(step), history.origin))
+    """A fork that computes this step anew."""
+    return fork_command(history.fork_point(step))
 
 
 def with_last_restart(exit_order: ExitOrder, history: History) -> str:
@@ -284,7 +284,7 @@ def refuted(
         remedy += (
             f" One worker alone stood behind the states after step {owed.start}, so its rank may "
             "have changed `state` as the others do not. To go on from before that, use "
-            f"`samestep fork --at {owed.start}`."
+            f"`samestep fork --at {history.fork_point(owed.start)}`."
         )
     elif not causes:
         remedy += " Faulty hardware, then or now, can also cause this."

@@ -232,7 +232,7 @@ class Cover:
         """Whether the others can take these machines' slots."""
         rest = [each for each in self.contributors if each.id not in agents]
         trusted = any(Trust.TRUSTED in each.trust for each in self._heartbeats(rest))
-        return trusted and len(rest) >= (self._roster.policy.min_machines or 1)
+        return trusted and len(rest) >= self._roster.policy.least_at_work
 
     def watch_followers(self, step: int, now: float) -> None:
         """Call between two steps, before `next_step`."""

@@ -54,7 +54,7 @@ def starting(
 
     behind = tuple(agent for agent in plan.needy if not is_ready(term.roster.heartbeats[agent]))
     rest = [each for each in machines if each.id not in behind]
-    is_enough = len(rest) >= (term.roster.policy.min_machines or 1)
+    is_enough = len(rest) >= term.roster.policy.least_at_work
     return behind if is_enough and not shortfall(history, rest) else ()
 
 

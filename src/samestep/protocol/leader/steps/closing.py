@@ -5,11 +5,12 @@ from typing import Final, Literal
 
 from msgspec.structs import replace
 
-from samestep.core.entries import Checkpoint, Compared, Entry, Finish, Fork, Matched, View
+from samestep.core.entries import Checkpoint, Compared, Entry, Finish, Matched, View
 from samestep.core.errors import Cause, Exit
 from samestep.core.messages.agents import Action
 from samestep.core.order.steps import slots_at
 from samestep.protocol.halt import MustHalt
+from samestep.protocol.history import History
 from samestep.protocol.layout import among_contributors
 from samestep.protocol.leader.integrity import audits, odd_states, proofs, solos, suspects
 from samestep.protocol.leader.membership import departures
@@ -89,7 +90,7 @@ def close_step(
     if tally.doubled_names():
         return None  # Two reductions have one name. The job will stall, and the diagnosis says why.
     if directive.action is Action.RUN and not tally.findings.modes_set:
-        _refuse_doubtful_modes(history.forks, history.last_run)
+        _refuse_doubtful_modes(history)
     commit = make_commit(
         tally,
         history,
@@ -141,15 +142,16 @@ def close_step(
     return proofs.trial_of(commit, history, disputed=disputed, self_test=self_test) or commit
 
 
-def _refuse_doubtful_modes(forks: list[Fork], last_run: int) -> None:
+def _refuse_doubtful_modes(history: History) -> None:
     """A fork cannot repeat its parent's last pass, to see what that does when it is not last."""
-    for fork in forks:
-        if fork.doubts_modes and last_run < fork.step:
+    for fork in history.forks:
+        if fork.doubts_modes and history.last_run < fork.step:
+            at = history.checks.last_up_to(fork.step - 1)
             raise MustHalt(
                 Exit.USAGE,
                 f"this fork begins where {fork.parent} ended, and would train in the train or eval "
                 "modes that its last pass left, which may have been meant for the end alone. "
-                f"Fork it --at {fork.step - 1}, so that the fork runs that pass itself",
+                f"Fork it --at {at}, so that the fork runs that pass itself",
             )
 
 
