@@ -63,4 +63,4 @@ The main job's cost is the hashing, and would fall with more workers. The torch 
 
 ## What is left
 
-`run --until` [still rebuilds such a state](bugs/until-rebuilds-an-unrecorded-state.md), as described above.
+`run --until` still rebuilds such a state, and [the readers doubt it](bugs/until-rebuilds-an-unrecorded-state.md).

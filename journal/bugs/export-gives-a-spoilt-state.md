@@ -12,4 +12,8 @@ It is read only by its number, with a warning, and never forked. The ledger has 
 
 **Test.** `test_no_reader_gives_a_spoilt_state_unasked` in `tests/faults/test_wrong_states.py`.
 
-**What is left.** If two machines disagree and no third decides, nobody is a suspect, and the readers give the newest checkpoint. The job's last message says that earlier steps may be wrong.
+**With no third machine** nobody is a suspect, so the readers still gave the newest checkpoint. That halt now has a cause of its own, and the states after the fork that it names are in doubt.
+We did not do the same for every halt that names a fork: a program that is not deterministic gets one at any resume, and could then export nothing.
+The test is `test_no_reader_gives_a_state_that_a_dispute_of_two_machines_puts_in_doubt` in `tests/audits/test_audited_jobs.py`.
+
+**What is left.** That doubt ends once a resume goes on, since the program may have been the cause, and `--audit 0` is the way past it.
