@@ -18,6 +18,8 @@ update, and the job exited 0.
 A replacement has not seen the earlier passes, and plain SGD keeps no state that would show them. But every worker sees the job's first state before its loop restores a later one.
 So it keeps a digest of those parameters, and any change counts as an update. That also covers an update by hand. The check ends at an optimizer's first step.
 
+An independent test ran a short trial of a GAN whose adversarial term has a weight of 0 until a late step. The first version refused it. Gradients of zero no longer count.
+
 Only the first optimizer of a list has its update shared by a machine's workers, which keeps the order of the updates.
 
 **Test.** `tests/pytorch/test_several_optimizers.py`.

@@ -32,13 +32,23 @@ The installed libraries were searched for `is_initialized()`. timm and open_clip
 | --- | --- |
 | Refuse any such question in the loss | The compiler asks, and so does code that picks the rank that logs |
 | Refuse it if the function names a collective | Many losses average a number for the log, and train rightly. A helper such as `get_world_size()` hides the question |
-| **Run the slot's loss again as rank 0 of torch's fake group, with two different answers from the other rank** | It costs two forward passes, once for each place that asks |
+| Run the slot's loss again as rank 0 of torch's fake group, with two different answers from the other rank | This was built, and taken back. See below |
+| **Refuse it if the function names a collective, and the loss or a buffer is computed after the question** | A collective for the log that comes before the loss is refused too. Removing it changes no bit |
 
-The trial runs only if the program's own source names a collective. It refuses only if the answer changes the loss, its count or a buffer, or if it fails halfway and leaves a weight or a mode changed. The first version also tried
-libraries' calls, and broke off at the first. That could have left a loss function half run, for no more than a line in the log. So a library's function is now named without a trial.
-It is not refused, since its user could not take the call out, and gets what one process with accumulation gives.
+An independent test found three faults in the trial under a fake group. Each program had 32 calls of its loss, and no fault.
 
-**What is left.** A choice that was made before the loop, a collective that runs only in backward, and a trial that fails, as when it names a device that is not there.
+| Program | What the trial did |
+| --- | --- |
+| A loss that keeps `get_world_size()` in an attribute when there is a group | It kept the fake group's 2, and **exited 0 with another model** than 0.6.0's |
+| A compiled model, or a loss that asks for the rank, with `all_reduce` in a comment or in an unused function | 34 calls. A run without faults must repeat none |
+| A contrastive loss that uses `all_gather_object` | 36 calls, and no refusal |
+
+No check of what a trial leaves behind can be whole, so the program's code is no longer run. The search covers the function that asks, three of its callers, and the program's own functions that
+these name. Under `torch.compile` it reads the compiler's frames. A question of torch's own, or for the rank alone, does not count.
+The loss is "computed after" the question if autograd numbered its last operation later, or if one of those functions has yet to assign to the variable that holds it.
+A library's collective is only named in the log, since its user could not take it out, and gets what one process with accumulation gives.
+
+**What is left.** A choice that was made before the loop, and a collective that runs only in backward, are not seen. A skipped branch that comes last, and itself returns another loss or writes a buffer, gets only the line in the log.
 Only `train` and `backward` check any of this.
 
 **Test.** `tests/pytorch/test_groupless.py`.

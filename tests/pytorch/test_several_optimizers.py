@@ -113,8 +113,9 @@ def test_a_programs_own_error_is_not_blamed_on_it(shell):
         {"update": "model[0].bias.data -= model[0].bias.grad"},
         {"before": "second.param_groups[0]['lr'] = 0", "update": "second.step()"},
         {"before": "model[0].requires_grad_(False)"},
+        {"before": "model[0].register_forward_hook(lambda _, __, y: 0 * y)"},
     ],
-    ids=["only early", "only late", "by hand", "at no rate", "frozen"],
+    ids=["only early", "only late", "by hand", "at no rate", "frozen", "with no weight yet"],
 )
 def test_one_that_steps_rarely_or_need_not_is_left_alone(shell, changes):
     write(shell, **changes)

@@ -6,7 +6,6 @@ A run may be abandoned or repeated, so it changes nothing in the state. It retur
 
 from collections.abc import Callable
 from contextlib import ExitStack, nullcontext
-from functools import partial
 from itertools import compress
 from typing import Any
 
@@ -23,7 +22,7 @@ from samestep.torch.buckets import Reentry, Sender, plan_buckets
 from samestep.torch.buffers import Buffers, Changes, Values
 from samestep.torch.extras import SlotExtras, StepExtras, exchange_extras
 from samestep.torch.graphs import GraphCheck, Graphless, has_reentrant_checkpoint, nodes_of
-from samestep.torch.groupless import CollectiveCheck, refusing_sync_batch_norm
+from samestep.torch.groupless import SkippedCollectives, refusing_sync_batch_norm
 from samestep.torch.in_vain import StepChanges
 from samestep.torch.inventory import Inventory
 from samestep.torch.means import Means
@@ -31,7 +30,6 @@ from samestep.torch.outcome import PendingUpdate
 from samestep.torch.rebinding import homes_kept
 from samestep.torch.sharded.optimizer import ShardedOptimizer
 from samestep.torch.unshared import UnsharedLeaves
-from samestep.worker.seeding import generators_kept, seed_generators
 from samestep.worker.step import Part, Step
 
 Sums = dict[str, Any]
@@ -61,7 +59,6 @@ class Body:
         self.model, self.loss, self.state, self.memory = model, loss, state.values, state.memory
         self.graphs = GraphCheck(steps)
         self.unshared = UnsharedLeaves()
-        self.collectives = CollectiveCheck()
         self.shards: ShardedOptimizer | None = None
         self._last_listed: list[Reference] = []
 
@@ -121,9 +118,6 @@ class _Pass:
                 with self._buffers.restored_afterwards(start), reductions.taking(tensors):
                     self._run_slot(part, tensors)
                     self._buffer_changes.after_slot(part)
-                self._body.collectives.after_slot(
-                    partial(self._try_loss, part, start), self._inventory
-                )
                 self._clear_gradients()
 
     def initialized_buffers(self) -> Changes | None:
@@ -181,14 +175,15 @@ class _Pass:
 
     def _run_slot(self, part: Part, tensors: reductions.SlotTensors) -> None:
         """Runs one slot, and contributes all but its extras."""
-        graphs = self._body.graphs
+        graphs, collectives = self._body.graphs, SkippedCollectives(self._buffers)
         # Whatever mode the function sets must not reach the slots that this rank runs next.
         with torch.set_grad_enabled(has_grad := torch.is_grad_enabled()), ExitStack() as checks:
             if self._step.slots > 1 and len(part.ids):
                 checks.enter_context(refusing_sync_batch_norm(self._inventory))
-                checks.enter_context(self._body.collectives.around_loss())
+                checks.enter_context(collectives.around_loss())
             checks.enter_context(graphs.around_loss())
             mean, weight, further = _weighted_loss(self._body.loss, part)
+        collectives.judge(mean)
         if not has_grad and mean is not None and not mean.requires_grad and self._parameters:
             raise UsageError(
                 "the loss has no graph, because the program has left torch's grad mode off. Turn "
@@ -231,18 +226,6 @@ class _Pass:
         flags[0] += _HAS_SUMS if has_sums and part.slot < _SLOTS_THAT_TELL else 0
         self._sums[part.slot], tensors.weight = sums.encoded(further or {}, tensors.forms), weight
         part.contribute(self._prefix + _USED, flags)
-
-    def _try_loss(self, part: Part, start: Changes | None) -> object:
-        """Runs a slot's loss once more, and returns its value and the digests of its buffers."""
-        with (
-            self._buffers.restored_afterwards(start),
-            torch.set_grad_enabled(torch.is_grad_enabled()),
-            generators_kept(),
-        ):
-            seed_generators(part.seed)
-            mean, weight, _ = _weighted_loss(self._body.loss, part)
-            bits = None if mean is None else float(mean.detach()).hex()
-            return bits, weight, self._buffers.digests(self._buffers.places()).tolist()
 
     def _any_slot_has_sums(self) -> bool:
         topic, none = self._prefix + "has sums", sums.encoded({}, {})

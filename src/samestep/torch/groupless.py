@@ -1,37 +1,33 @@
 """Stops a loss that was written to work across ranks, and would work within each slot in silence.
 
-Such code asks whether torch has a process group, and a job has none. Most code that asks is
-harmless: it picks the rank that logs, or averages a number for the log. So the first time that a
-place asks, the slot's loss is *tried* again under torch's fake group, with two different answers
-from the other rank. It is refused only if the answer changes the loss or a buffer.
+Such code asks whether torch has a process group, and a job has none. So the question is heard, and
+the functions that ask it are searched for the name of a collective. The program's own is refused if
+the loss or a buffer is computed after that. A library's is only named in the log, since the program
+could not take it out. So is one that comes last, as when the loss is averaged for the log.
 
-A library's code is only named in the log, since the program could not take the call out.
-See journal/bugs/sync-batch-norm-is-local.md.
+The program's code is never run for this. See journal/bugs/sync-batch-norm-is-local.md.
 """
 
+import dis
+import inspect
 import re
 import sys
-from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from collections.abc import Iterator
+from contextlib import contextmanager
 from functools import cache
-from itertools import takewhile
+from itertools import islice
 from traceback import walk_stack
-from types import CodeType
+from types import CodeType, FrameType, FunctionType
 from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor, nn
 from torch import distributed as dist
-from torch.utils._python_dispatch import TorchDispatchMode
-from torch.utils._pytree import tree_leaves
 
 from samestep.core.errors import UsageError
-from samestep.state.digest import array_digest
-from samestep.state.tensors import view_of
-from samestep.state.tree import is_array
 from samestep.system.own_code import is_own
+from samestep.torch.buffers import Buffers
 from samestep.torch.inventory import Inventory
-from samestep.worker.start.environment import own_files
 
 _COLLECTIVE = re.compile("all_?reduce|all_?gather|all_?to_?all|reduce_scatter")
 _HELPERS = 3  # At most so many calls lie between a function and the question that it asks.
@@ -69,16 +65,20 @@ class _Call(NamedTuple):
 
     name: str
     code: CodeType
-    line: int
 
     def __str__(self) -> str:
-        return f"{self.name} in {self.code.co_qualname}, at {self.code.co_filename}:{self.line}"
+        code = self.code
+        return f"{self.name} in {code.co_qualname}, at {code.co_filename}:{code.co_firstlineno}"
 
 
-class CollectiveCheck:
-    def __init__(self) -> None:
-        self._asked: set[tuple[tuple[CodeType, int], ...]] = set()
-        self._is_due = False
+class SkippedCollectives:
+    """Those of one slot's loss."""
+
+    def __init__(self, buffers: Buffers) -> None:
+        self._buffers = buffers
+        # The program's first, with autograd's count of operations and the buffers at that moment.
+        self._first: tuple[_Call, int, list[int]] | None = None
+        self._unfinished: list[object] = []  # What the askers could still replace in a variable.
 
     @contextmanager
     def around_loss(self) -> Iterator[None]:
@@ -99,43 +99,31 @@ class CollectiveCheck:
         finally:
             world.default_pg = plain  # type: ignore[method-assign]
 
-    def after_slot(self, try_loss: Callable[[], object], inventory: Inventory) -> None:
-        """`try_loss` runs the loss again, leaves no trace, and returns what training would take."""
-        if not self._is_due:
+    def judge(self, loss: Tensor | None) -> None:
+        if self._first is None or loss is None:
             return
-        self._is_due, before = False, _fingerprint(inventory)
-        with _fake_group():
-            other = _OtherRank(differs=True)
-            outcome = other.answer(try_loss)
-            if other.call and outcome != _OtherRank(differs=False).answer(try_loss):
-                raise UsageError(
-                    f"under DDP, the loss or a buffer would depend on {other.call}. {_ADVICE}, so "
-                    "that call is skipped. For a sum that the update needs, use "
-                    "samestep.torch.reduce. To divide by all ranks' tokens, return (mean, tokens). "
-                    "If one slot's records are enough, remove the call, or else pass slots=1"
-                )
-        if _fingerprint(inventory) != before:
+        call, operations, buffers = self._first
+        was_ready = loss.grad_fn is not None and loss.grad_fn._sequence_nr() < operations
+        is_unfinished = any(each is loss for each in self._unfinished)
+        if not was_ready or is_unfinished or self._digests() != buffers:
             raise UsageError(
-                "the loss function asks for torch's process group. It was tried with a fake one, "
-                "and left the model changed. A job has no such group, so remove the code for it"
+                f"under DDP, the loss or a buffer could depend on {call}. {_ADVICE}, so that call "
+                "is skipped. For a sum that the update needs, use samestep.torch.reduce. To divide "
+                "by all ranks' tokens, return (mean, tokens). If one slot's records are enough, or "
+                "the call is only for the log, remove it. Or pass slots=1"
             )
+        _say_once(call)
 
     def _note_question(self) -> None:
-        stack = tuple(_callers())
-        if stack in self._asked:
-            return
-        self._asked.add(stack)
-        # All files count, since a compiled function is not on the stack when the compiler asks.
-        self._is_due |= _program_names_one()
-        for code, line in stack[: 1 + _HELPERS]:
-            if not is_own(code) and (found := _COLLECTIVE.search(" ".join(code.co_names))):
-                _say_once(_Call(found[0], code, line))
+        call = _guarded_call(callers := list(islice(_callers(), 1 + _HELPERS)))
+        if call and not is_own(call.code):
+            _say_once(call)
+        elif call and self._first is None:
+            self._first = call, torch._C._autograd._get_sequence_nr(), self._digests()
+            self._unfinished = [x for each in callers for x in _assigned_later(each)]
 
-
-def _fingerprint(inventory: Inventory) -> object:
-    """What a loss may change for a while, and so what a trial that fails halfway may leave."""
-    weights = [(x.requires_grad, is_array(x) and array_digest(view_of(x))) for x in inventory.names]
-    return weights, [each.training for each in inventory.modules]
+    def _digests(self) -> list[int]:
+        return list(self._buffers.digests(self._buffers.places()).tolist())
 
 
 @cache
@@ -147,65 +135,50 @@ def _say_once(call: _Call) -> None:
     )
 
 
-class _OtherRank(TorchDispatchMode):
-    """Answers the program's collectives as the fake group does, unless it `differs`."""
-
-    def __init__(self, *, differs: bool) -> None:
-        super().__init__()  # type: ignore[no-untyped-call]
-        self.call: _Call | None = None  # The first that it has answered.
-        self._differs = differs
-
-    def answer(self, try_loss: Callable[[], object]) -> object:
-        """A trial may fail in any way, since the program has never run under a fake group."""
-        with suppress(Exception), self:
-            return try_loss()
+def _guarded_call(callers: list[FrameType]) -> _Call | None:
+    """The collective that hangs on the question of the first of these."""
+    names = set(callers[0].f_code.co_names) if callers else set()
+    is_for_rank = "get_rank" in names and "get_world_size" not in names
+    if names.isdisjoint({"is_initialized", "get_world_size"}):  # It is torch that wants to know.
         return None
-
-    def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        result = func(*args, **kwargs or {})
-        found = "c10d" in func.namespace and _COLLECTIVE.search(func.name())
-        if not found or not is_own((caller := next(_callers()))[0]):
-            return result
-        call = _Call(re.sub("^all_?", "all_", found[0]), *caller)
-        self.call = self.call or call
-        for each in tree_leaves(args[0] if func.namespace == "c10d" else result):
-            # Gathered whole numbers are mostly sizes, which must stay true.
-            if self._differs and (each.is_floating_point() or "reduce" in call.name):
-                _disturb(each.data)
-        return result
+    for frame in callers[: 1 if is_for_rank else None]:
+        for each in frame.f_code, *_callees(frame.f_code, frame.f_globals):
+            if found := _COLLECTIVE.search(" ".join(each.co_names)):
+                return _Call(found[0], each)
+    return None
 
 
-def _disturb(tensor: Tensor) -> None:
-    """Each element grows by another amount, so that their order changes too."""
-    if tensor.numel():
-        noise = torch.rand(tensor.shape, generator=torch.Generator().manual_seed(0), device="cpu")
-        tensor += ((1 + noise.to(tensor.device)) * (1 + tensor.abs().max())).to(tensor.dtype)
+def _callees(code: CodeType, scope: dict[str, Any]) -> Iterator[CodeType]:
+    """The program's own functions, methods and autograd Functions that it names."""
+    owner = scope.get(code.co_qualname.partition(".")[0])
+    methods = vars(owner) if isinstance(owner, type) else {}
+    for name in code.co_names if is_own(code) else ():
+        value = scope.get(name, methods.get(name))
+        if isinstance(value, type) and issubclass(value, torch.autograd.Function):
+            value = value.forward
+        if isinstance(value, FunctionType | staticmethod):
+            inner = getattr(inspect.unwrap(value), "__code__", None)
+            if inner and is_own(inner):
+                yield inner
 
 
-@contextmanager
-def _fake_group() -> Iterator[None]:
-    """This process is rank 0 of 2. Nothing is compiled meanwhile, since that would remember it."""
-    from torch.testing._internal.distributed.fake_pg import FakeStore
-
-    with ExitStack() as undo:
-        if hasattr(torch.compiler, "set_stance"):
-            undo.enter_context(torch.compiler.set_stance("force_eager"))
-        undo.callback(setattr, sys, "excepthook", sys.excepthook)
-        dist.init_process_group("fake", rank=0, world_size=2, store=FakeStore())
-        undo.callback(dist.destroy_process_group)
-        yield
+def _assigned_later(frame: FrameType) -> list[object]:
+    """The values of the variables that the rest of this function assigns to, on any branch."""
+    if not isinstance(frame, FrameType):
+        return []
+    later = [x for x in dis.get_instructions(frame.f_code) if x.offset > frame.f_lasti]
+    stored = [x.argval for x in later if x.opname.startswith(("STORE_FAST", "STORE_DEREF"))]
+    return [frame.f_locals.get(x[0] if isinstance(x, tuple) else x) for x in stored]
 
 
-def _callers() -> Iterator[tuple[CodeType, int]]:
-    """The lines that are running outside torch and samestep, back to the loss function."""
-    frames = (
-        (x.f_globals.get("__name__", ""), x.f_code, n) for x, n in walk_stack(sys._getframe())
-    )
-    for module, code, line in takewhile(lambda x: x[0] != "samestep.torch.body", frames):
-        if module.partition(".")[0] not in ("torch", "samestep"):
-            yield code, line
-
-
-@cache
-def _program_names_one() -> bool:
-    return any(_COLLECTIVE.search(x.decode(errors="replace")) for x in own_files().texts.values())
+def _callers() -> Iterator[FrameType]:
+    """Those outside torch and samestep that run or are being compiled, back to the loss."""
+    for frame, _ in walk_stack(sys._getframe()):
+        place: Any = frame
+        module = frame.f_globals.get("__name__", "")
+        if module == "samestep.torch.body":
+            return
+        if (module, frame.f_code.co_name) == ("torch._dynamo.symbolic_convert", "step"):
+            place = frame.f_locals["self"]  # The compiler's stand-in for a frame.
+        if place.f_globals.get("__name__", "").partition(".")[0] not in ("torch", "samestep"):
+            yield place

@@ -48,7 +48,8 @@ class UntrainedCheck:
         self._optimizers, trained = outcome.inventory.optimizers, outcome.trained
         for optimizer in self._given():
             self._note_update(optimizer)
-        self._waiting |= (new := {x: name for x, name in trained.items() if x in self._unstepped})
+        new = {x: name for x, name in trained.items() if x in self._unstepped and _moves(x)}
+        self._waiting |= new
         with register_optimizer_step_post_hook(self._note_update):
             yield
         if step.number == self._last_step and (error := self.find()):
@@ -83,6 +84,12 @@ class UntrainedCheck:
                     f"{type(optimizer).__name__} made no update"
                 )
         return None
+
+
+def _moves(parameter: Tensor) -> bool:
+    """A term of the loss that has no weight yet, such as a late discriminator's, gives zeros."""
+    gradient = parameter.grad
+    return gradient is not None and (gradient.is_sparse or bool(gradient.any()))
 
 
 def _digest(parameter: Tensor) -> int:
