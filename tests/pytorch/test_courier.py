@@ -9,6 +9,7 @@ import pytest
 torch = pytest.importorskip("torch")
 
 from samestep.state.state import State  # noqa: E402
+from samestep.torch.buckets import Reentry  # noqa: E402
 from samestep.torch.sharded.courier import Courier  # noqa: E402
 from samestep.torch.sharded.optimizer import ShardedOptimizer  # noqa: E402
 from samestep.torch.sharded.parameters import Parameters  # noqa: E402
@@ -35,8 +36,9 @@ def contributed(gradient_of, hook=lambda _: None):
     shards = ShardedOptimizer(model, optimizer, first, state, lambda: None, 3)
     shards.sharded = SimpleNamespace(contribute=contribute, finish=finish)
     model.weight.register_post_accumulate_grad_hook(hook)
-    with shards.sending(None, 3.0, set()):
-        Loss.apply(model.weight).backward()
+    loss, reentry = Loss.apply(model.weight), Reentry()
+    with shards.sending(None, 3.0, set(), reentry), reentry.watching(loss):
+        loss.backward()
     ((values, is_elsewhere),) = calls
     return set(values.tolist()), is_elsewhere
 
