@@ -11,6 +11,8 @@ Our tests gave torch a backend of their own, which writes no modules.
 | Each imports `cmath.nanj`, which is unequal to itself, and so looked changed in every pass. A script's own complex NaN did too | It is compared by its text, as a float is |
 | Inductor raises the recursion limit to 2,000, but only when its cache misses. So some ranks carried that setting and others did not | `join` raises it first, in a program that has imported torch |
 
+An independent test found that a job which 0.6.0 had stopped was still refused, since its checkpoint holds those modules' `nanj`. They are now left out when it is read.
+
 **Options that lost, by argument.** Leaving out Inductor's cache folder would hide the script itself under `TORCHINDUCTOR_CACHE_DIR=.`. Leaving out every module whose name begins with a library's
 would lose the data of a user's plug-in that is registered under such a name. Putting the limit back after each compile could fail a deep model that needs it later.
 

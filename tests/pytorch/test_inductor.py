@@ -2,7 +2,11 @@
 
 import shutil
 
+import msgspec
 import pytest
+
+from samestep.state.outside.changes import Change
+from samestep.state.outside.restoring import VERSION, Load, share_of
 
 pytestmark = [
     pytest.mark.slow,
@@ -42,3 +46,10 @@ def test_a_second_shape_costs_neither_a_replay_nor_a_resume(shell):
     assert [int(x.split()[-1]) for x in first.out.splitlines() if "pass" in x] == [*range(7)]
     second = shell.run(*command, "train.py")
     assert "carries" not in first.err + second.err
+
+
+def test_what_an_earlier_release_saved_of_its_modules_is_left_out():
+    module = "torch._inductor.runtime.compile_tasks.c" + "a" * 51
+    changes = [Change(f"{x}.nanj", ("modules", x), "nanj", 0) for x in (module, "own")]
+    data = bytes([VERSION]) + msgspec.msgpack.encode(Load(0, changes, [], []))
+    assert share_of([data], 0).own == share_of([data], 1).common == changes[1:]

@@ -26,6 +26,7 @@ from samestep.state.outside.saved import Saved
 
 VERSION = 2
 _OLDER = 1  # Version 0.5 wrote the same fields. See `older.py`.
+_INDUCTORS = "torch._inductor.runtime.compile_tasks."  # Version 0.6 took these for the program's.
 
 
 class Load(msgspec.Struct, array_like=True):
@@ -70,7 +71,8 @@ def read_load(data: bytes) -> Load:
             f"the checkpoint's carried data has format version {data[0]}, and this samestep reads "
             f"up to version {VERSION}; use the samestep that wrote it"
         )
-    return msgspec.msgpack.decode(memoryview(data)[1:], type=Load)
+    load = msgspec.msgpack.decode(memoryview(data)[1:], type=Load)
+    return replace(load, changes=[x for x in load.changes if not x.name.startswith(_INDUCTORS)])
 
 
 class _Head(msgspec.Struct, array_like=True):
