@@ -33,7 +33,7 @@ _POOL_BUGS = {
 _HARDWARE_BUGS = {
     "no review": (SuspectRecord.predates_review, wrappers.gives(False)),
     "the finding's step is named": (suspects.spoilt, "Step {step}", "Step {finding.step}"),
-    "the first voter is blamed": (Poll.odd_ranks, "digest != commonest", "rank == min(digests)"),
+    "the first voter is blamed": (Poll.odd_ranks, wrappers.blames_the_first),
 }
 _AUDIT_BUGS = {"no opinions differ": (verdicts.first_difference, wrappers.gives(None))}
 _SET_BUGS = {
@@ -90,16 +90,26 @@ def key_of(name):
 
 
 def first_to_catch(name, seeds):
-    """None if none of them does. A mere crash does not count."""
+    """None if none of them does. A mere crash does not count, nor a seed that fails with no bug."""
     scenario, title = name.split(": ", 1)
-    wanted = title if title in _CHURN_BUGS else ""
-    with planted.plant(*PLANTED[name]):
-        for seed in seeds:
-            try:
-                run_seed(scenario, seed)
-            except Violation as found:
-                if isinstance(found.__cause__, Violation) and re.search(wanted, str(found)):
-                    return seed
+    wanted, left = title if title in _CHURN_BUGS else "", iter(seeds)
+
+    def catches(seed):
+        found = _violation(scenario, seed)
+        return found and isinstance(found.__cause__, Violation) and re.search(wanted, str(found))
+
+    while True:
+        with planted.plant(*PLANTED[name]):
+            seed = next(filter(catches, left), None)
+        if seed is None or not _violation(scenario, seed):
+            return seed
+
+
+def _violation(scenario, seed):
+    try:
+        run_seed(scenario, seed)
+    except Violation as found:
+        return found
     return None
 
 

@@ -170,11 +170,7 @@ METRICS_BUGS = {
         "self._sent_from = self.taken",
         "self.taken = steps.stop",
     ),
-    "a row is sent before its pass": (
-        Delivery.learned,
-        "(entry.step, self",
-        "(entry.step + 1, self",
-    ),
+    "a row is sent before its pass": (Delivery._settle, wrappers.settles_a_step_early),
     "a follower is not awaited": (Delivery._settle, "for agent in owing", "for agent in ()"),
     "the end does not wait": (
         Delivery.close,

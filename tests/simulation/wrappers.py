@@ -81,3 +81,15 @@ def counts_each_twice(is_matched, matching, step, admitted_at):
 
 def takes_copies_for_witnesses(is_matched, matching, step, admitted_at):
     return is_matched(matching, step, [0] * len(admitted_at))
+
+
+# Other rules.
+
+
+def blames_the_first(odd_ranks, poll):
+    return odd_ranks(poll) and {min(poll.digests())}
+
+
+def settles_a_step_early(settle, delivery, step, owing, _final):
+    step = min(step + 1, delivery._history.cursor)
+    settle(delivery, step, owing, step)
