@@ -15,4 +15,7 @@
 | It fails in a pass | The machine is first left out of a view, and only then turned away | Only its heartbeat tells the roll call that the pass must run again. Turned away at once, it would take that along, and the pool would go on without the pass |
 | It fails in a callback for metrics, or after the loop | Exit 1, as before | Steps go on beside a callback, so one bug would turn away machine after machine. A smaller pool would never run a higher rank's end |
 
-**Tests.** `test_a_pool_goes_on_without_a_machine_whose_program_no_longer_starts` in `tests/simulation/test_pool_seeds.py`, and the stories of failed passes in `test_hung_machine_stories.py`.
+**What failed.** At first only the leader remembered the first failure. But a pool's first machine has both rank 0 and the leader, and takes the leader along when it is turned away.
+In an independent test, one bad record so cost three of four machines, and 17 views, before the job failed. Each view now records that failure.
+
+**Tests.** `test_a_pool_goes_on_without_a_machine_whose_program_no_longer_starts` in `tests/simulation/test_pool_seeds.py`, and the stories of failed passes and of a new leader in `test_hung_machine_stories.py`.

@@ -8,6 +8,7 @@ from samestep.core.entries import Policy
 from samestep.core.errors import TURNED_AWAY
 
 from .job import Job
+from .keepers import CollectingJob
 from .test_long_pass_stories import slow_passes
 from .test_notice_stories import add, comes_to
 from .test_wait_stories import drop_joins
@@ -209,6 +210,17 @@ def test_a_pass_that_fails_on_any_machine_fails_a_pool(monkeypatch, machines, ra
     assert len(job.turned_away) == lost and job.referee.history.cursor == 9
 
 
+def test_a_new_leader_knows_that_one_machine_has_failed_in_this_step(monkeypatch):
+    job = Unattended([1] * 5, machines=5, min_machines=2, pool=True)
+    fail_passes(monkeypatch, lambda worker: worker._rank == 0)
+    assert job.world.run(60, lambda: job.turned_away)
+    job.ledger.crash("c0")
+    job.ledger.start("c0")
+    with pytest.raises(Violation, match="the job failed"):
+        job.world.run(300)
+    assert len(job.turned_away) == 1
+
+
 @pytest.mark.parametrize("workers", [1, 2])
 def test_a_pool_moves_rank_0_from_a_machine_on_which_its_passes_hang(monkeypatch, workers):
     job = Unattended([workers] * 4, machines=3, min_machines=3, pool=True)
@@ -223,3 +235,18 @@ def test_one_long_pass_of_rank_0_costs_a_pool_no_machine(monkeypatch):
     slow_passes(monkeypatch, lambda x: 10 * (x.step % 100 == 9 and x._rank == 0))
     comes_to(job, 350)
     assert {each.machines for each in job.referee.history.recent_views} == {machines}
+
+
+class Collecting(Unattended, CollectingJob):
+    pass
+
+
+def test_a_long_pass_moves_only_once_however_often_it_is_replayed(monkeypatch):
+    job = Collecting([1] * 4, machines=3, min_machines=3, pool=True)
+    history, firsts = job.referee.history, []
+    slow_passes(monkeypatch, lambda x: 14 * (x.step == 9 and x._rank == 0))
+    for _ in range(3):
+        comes_to(job, history.cursor + 30)
+        firsts.append(first_machine(job))
+        first_machine(job).local_workers[0].crash()
+    assert len({*firsts}) == 1 and not job.turned_away

@@ -236,6 +236,8 @@ class View(Record, frozen=True, tag=2):
     shards: Shards | None = None  # At step 0 there are no pieces yet.
     launch: Launch | None = None  # That of the machines, if `samestep launch` runs them.
     tested_rank: int | None = None  # The self-test restores only this one from the checkpoint.
+    # The last step in which a machine was blamed for a failure of the program, and its id.
+    first_failure: tuple[int, int] | None = None
 
     @property
     def piece_sources(self) -> tuple[Machine, ...]:

@@ -63,6 +63,7 @@ class Term:
             written=history.written,
         )
         self.members: dict[int, Machine] = {}  # By agent id. There are none after a halt.
+        self.first_failure = view.first_failure if view else None  # See `View`.
         self.deadlines = Deadlines()
         self.delivery = Delivery(port, history)
         self.checkpoint_schedule = CheckpointSchedule(history)

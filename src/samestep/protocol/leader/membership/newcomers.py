@@ -16,7 +16,8 @@ So it does if the body failed on the proof's slots, or the same host and folder 
 An older machine is turned away if it hangs in a pool, or if its program fails in a pool that can do
 without it. So it is if its workers keep being killed while another is sound, in a pool or a job
 that can do without it. If a second machine fails in that step, the program is at fault.
-No entry of the ledger records any of this. To the job, such a machine is simply lost.
+Only that first failure is in the ledger, since the machine may take the leader along. To the job,
+such a machine is simply lost.
 """
 
 from collections import deque
@@ -69,7 +70,6 @@ class Newcomers:
         self._passed: dict[int, Start] = {}  # Each is compared once.
         self._late_code = 0, dict[str, int]()  # An elder, and what it imported after `join`.
         self._spoilers: set[int] = set()
-        self._first_failure = -1, 0  # The last step in which an older machine failed, and which.
         self._parting: dict[int, str] = {}  # Why each is to go, once a view has gone back for it.
 
     def admits(self, heartbeat: Heartbeat) -> bool:
@@ -98,7 +98,7 @@ class Newcomers:
         agent = heartbeat.machine.id
         is_member, parted = agent in self._term.members, self._parting.pop(agent, "")
         if why := parted if parted and not is_member else self._own_failure(heartbeat):
-            self._first_failure = self._history.cursor, agent
+            self._term.first_failure = self._history.cursor, agent
             if is_member and heartbeat.loop.rewind:
                 self._parting[agent] = why
                 self._roster.unstarted.add(agent)
@@ -222,7 +222,7 @@ class Newcomers:
             self._passed = {x: self._passed[x] for x in live} | {heartbeat.machine.id: start}
         # Without elders, only a step that has been run before is known to be possible.
         is_possible = elders or not (start and heartbeat.step >= history.cursor)
-        is_possible = is_possible and not (start and self._first_failure[0] == history.cursor)
+        is_possible = is_possible and not (start and self._first_to_fail is not None)
         if failure and failure.code in (Exit.FAILED, Exit.USAGE) and is_possible:
             return _one_line(failure)
         if is_over:
@@ -257,9 +257,8 @@ class Newcomers:
         failure, agent, is_pool = heartbeat.failure, heartbeat.machine.id, self._roster.policy.pool
         if not failure or failure.code is not Exit.FAILED or failure.cause is Cause.AFTER_STEPS:
             return ""
-        cursor, first = self._first_failure
         others = [each for each in self._elders if each.machine.id != agent and not each.failure]
-        if not others or (cursor == self._history.cursor and first != agent):
+        if not others or self._first_to_fail not in (None, agent):
             return ""
         if failure.cause is Cause.KILLS:
             is_own = is_pool or has_enough_without(self._term, {agent})
@@ -281,6 +280,12 @@ class Newcomers:
             if why := difference(job, start, self._history.written):
                 return why
         return ""
+
+    @property
+    def _first_to_fail(self) -> int | None:
+        """The older machine that has failed in the open step, if one has."""
+        step, agent = self._term.first_failure or (None, None)
+        return agent if step == self._history.cursor else None
 
     @property
     def _elders(self) -> list[Heartbeat]:

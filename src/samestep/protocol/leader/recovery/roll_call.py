@@ -243,6 +243,7 @@ class RollCall:
             planned=self._end.planned and self._members.keys() <= roster.heartbeats.keys(),
             cut_short=self._never_run_again(machines, recovery),
             behind=behind,
+            first_failure=self._term.first_failure,
         )
         return shards.placed(self._history, view, roster.heartbeats, roster.within_reach(machines))
 

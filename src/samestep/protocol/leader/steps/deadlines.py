@@ -15,7 +15,8 @@ If they hang at one step after a third replacement too, the job halts.
 A machine counts as *hung* once a second worker there has been replaced at one step, or a fourth if
 it keeps at work. Its passes do not count, since their work may be its rank's alone. A pool's older
 machine is hung as soon as idle workers are replaced there alone. It has *relapsed* if that happens
-again after less work than such a hang costs. In rank 0's pass, only then is it hung.
+again after less work than such a hang costs. In rank 0's pass, only then is it hung, and one
+pass counts against only one machine, however often it is replayed.
 """
 
 from collections import Counter
@@ -74,6 +75,7 @@ class Deadlines:
         # The agent whose idle workers were replaced last, and the time of the steps since then.
         self._replaced: int | None = None
         self._since_replaced_s = 0.0
+        self._moved_passes: set[int] = set()  # Rank 0's, by the step that they lead to.
         self._misses = self._stalls = 0
         self._blamed: set[int] = set()
         self._silent: list[set[int]] = []  # The agents of each silence that was ended at this step.
@@ -253,8 +255,11 @@ class Deadlines:
         agent, lost_s = first.machine.id, LATE_DEADLINES * policy.deadline_s
         is_again = agent == self._replaced and self._since_replaced_s < lost_s
         has_own_work = evict == {0} and 0 in first.loop.passing
-        if is_again or not has_own_work:
+        if not has_own_work:
             self.hung[agent] = had_s
+        elif is_again and first.step not in self._moved_passes:
+            self.hung[agent] = had_s
+            self._moved_passes.add(first.step)
         self.relapsed = agent if is_again and self._since_replaced_s and not has_own_work else None
         self._replaced, self._since_replaced_s = agent, 0.0
 
