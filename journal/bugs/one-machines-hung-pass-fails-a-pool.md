@@ -12,6 +12,6 @@
 A pass that spins gets its three tries, and then falls under [the rule for failures](failed-restart-fails-a-pool.md).
 
 **What failed.** At first a pass could move any number of times. In an independent test, a sound pass of 14 deadlines moved, and the machine's return made a program with carried data replay that pass, which moved it again.
-The pool made two or three steps in 40 s, and had 76 of 100 after 330 s, where 0.6.0 finished in 184 s. Now a leader moves each pass once.
+The pool made two or three steps in 40 s, and had 76 of 100 after 330 s, where 0.6.0 finished in 184 s. Now a leader moves each pass once, and that job took 185 s.
 
 **Tests.** `test_a_long_pass_moves_only_once_however_often_it_is_replayed`, `test_a_pool_moves_rank_0_from_a_machine_on_which_its_passes_hang` and `test_one_long_pass_of_rank_0_costs_a_pool_no_machine`, in `tests/simulation/test_hung_machine_stories.py`.

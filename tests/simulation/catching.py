@@ -50,7 +50,7 @@ _CHURN_BUGS = {  # Each is named by the violation that it must cause.
 }
 _CAUGHT_BY_STORIES = {
     *("no confirm round", "a named checkpoint passes it by", "a pending checkpoint is pruned"),
-    *("an unchecked proof", "a new worker needs no proof"),
+    *("an unchecked proof", "a new worker needs no proof", "a shrink forgives the replay"),
     *("the newest agent's options", "a piece changes while it is saved"),
     *("a new leader drops a change", "another set is heard"),
 }

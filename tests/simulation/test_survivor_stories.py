@@ -9,10 +9,12 @@ from samestep.core.messages.agents import Action, Process
 from samestep.protocol.member.directives import Directives
 from samestep.protocol.member.heartbeats import Heartbeats
 
+from .planted import SURVIVOR_BUGS, plant
 from .test_checkpoint_stories import drifting, files, new_job
 from .test_long_pass_stories import slow_passes
 from .test_pass_stories import agent_at, finishes, leader_of
 from .worker import Worker
+from .world import Violation
 
 LAYOUTS = pytest.mark.parametrize("workers", [(2,), (1, 1), (1, 2), (3,), (2, 2)], ids=str)
 PAIRS = pytest.mark.parametrize("workers", [(2,), (1, 1)], ids=str)
@@ -448,6 +450,24 @@ def test_the_job_goes_on_while_the_checkpoint_for_its_replay_hangs(monkeypatch, 
     assert job.world.run(5, lambda: history.view.ahead >= 40) and survivor.alive
     assert stops_at(job, 23) if changes else finishes(job)
     assert restores(job) == [0, 0]
+
+
+def shrink_to_a_survivor_with_a_change():
+    job = small_state((1, 1), slots=4, min_machines=1)
+    survivor, history = in_the_pass(job, 22), job.referee.history
+    change(job, survivor)
+    lose_the_other_machine(job, survivor)
+    assert job.world.run(60, lambda: history.cursor == 30)
+    leader_of(job).leader.request_resize(1)
+    assert job.world.run(2000, job.ended)
+    return job.referee.ending.code
+
+
+def test_a_shrink_to_the_survivor_forgives_no_replay():
+    assert shrink_to_a_survivor_with_a_change() is Exit.NOT_REPRODUCIBLE
+    bug = plant(*SURVIVOR_BUGS["a shrink forgives the replay"])
+    with bug, pytest.raises(Violation, match="only one process ran"):
+        shrink_to_a_survivor_with_a_change()
 
 
 def test_a_machine_that_returns_during_the_replay_at_the_end_causes_no_second_one():
