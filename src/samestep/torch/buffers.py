@@ -75,8 +75,12 @@ class Buffers:
         """A number of 63 bits for each of these buffers, as it is now."""
         tensors = [each.tensor() for each in places]
         values = [x if x is None else _copy(x) if cuda.holds(x) else as_array(x) for x in tensors]
-        bits = iter(_bits(values))
-        digests = [0 if each is None else xxh3_64_intdigest(next(bits)) >> 1 for each in values]
+        read = iter(_bits([each for each in values if isinstance(each, Tensor)]))
+        digests = [0] * len(values)
+        for index, each in enumerate(values):
+            if each is not None:  # A copy of a large constant, such as a mask, would cost far more.
+                bits = next(read) if isinstance(each, Tensor) else each.ravel().view(np.uint8).data
+                digests[index] = xxh3_64_intdigest(bits) >> 1
         return np.array(digests, np.int64)
 
     def sources(self) -> NDArray[np.int64]:
