@@ -34,7 +34,9 @@ to estimate, such as BatchNorm, are left out, so most models send no note. The h
 
 If all slots leave the same bits, as in spectral norm, nothing is lost, unless the buffer counts: it is cleared, or holds whole numbers above 1.
 
-**What is left.** A count that is never cleared, and is read only through `named_buffers()` or a variable from before the loop, is not seen. A program that logs
+With 48 MiB of constant masks in buffers, the digests took 49 ms of CPU a slot, on a busy machine. Without a copy of each buffer they take 5 ms. Undoing a slot's changes takes 85 to 103 ms there.
+
+**[What is left](expert-counts-from-one-slot-rest.md).** A count that is never cleared, and is read only through `named_buffers()` or a variable from before the loop, is not seen. A program that logs
 its own layer's running average by name is stopped, and must take it from `state_dict()` or reduce it.
 
 **Test.** `tests/pytorch/test_reductions.py`.
