@@ -30,6 +30,12 @@ STALL_POINTS = [
 ]
 
 
+def is_replayed(step):
+    """To name the public flag would make every rank a keeper. Earlier releases have only that."""
+    fields = vars(step)
+    return fields["_replayed" if "_replayed" in fields else "replayed"]
+
+
 class Program:
     samestep_scratch = True  # Its whims and kept results need no replay from the first step.
 
@@ -58,7 +64,7 @@ class Program:
                 step.rank,
                 step.world_size,
                 held,
-                step._replayed,
+                is_replayed(step),
                 fingerprint(self.state),
                 records.is_audit(step),
             )
@@ -84,7 +90,7 @@ class Program:
             settled += [r.name for r in wave if r.name in mine]
         for name in self.whim.sample(list(mine), len(mine)):
             result(name)
-        self.record(records.Returning(step.number, held, step._replayed, step.rank))
+        self.record(records.Returning(step.number, held, is_replayed(step), step.rank))
         return {name: value for name, value in results.items() if not mine[name].group}
 
     def claim(self, step):
@@ -166,7 +172,7 @@ class Program:
         before = fingerprint(self.state)
         self.record(
             records.Yielded(
-                step.number, step.slots, step._replayed, before, value, draws, step.rank
+                step.number, step.slots, is_replayed(step), before, value, draws, step.rank
             )
         )
         workload.update(self.state, results, value)
@@ -196,7 +202,7 @@ class Program:
     def checkpoint(self, job, step):
         """Half of the calls are left out of a replay, as a careful program might leave them."""
         name = self.spec.name_after(step.number)
-        if name and not (step._replayed and step.number // self.spec.name_every // 2 % 2):
+        if name and not (is_replayed(step) and step.number // self.spec.name_every // 2 % 2):
             job.checkpoint(name)
 
 
@@ -314,7 +320,7 @@ def main():
             program.evaluate(job, step)
             program.checkpoint(job, step)
             record(records.Passed(step.number))
-            breaks = args.end == "break" or (args.end == "guarded-break" and not step._replayed)
+            breaks = args.end == "break" or (args.end == "guarded-break" and not is_replayed(step))
             if breaks and step.number == args.steps - 1:
                 record(records.Breaking(step.number))
                 break
