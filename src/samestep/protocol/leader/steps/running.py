@@ -304,14 +304,16 @@ class Running:
 
     def _leaves_one(self, end: EndOfView) -> bool:
         """Whether a resize or a swap may leave one worker, whose last passes none could match."""
-        sizes = [each.workers for each in self._view.machines if each.id not in end.leaving]
-        restarts = self._view.machines[0].id in end.leaving  # Another worker becomes rank 0.
+        leaving = {*end.leaving, *(self._surplus() if end.resize else ())}
+        sizes = [each.workers for each in self._cover.contributors if each.id not in leaving]
+        restarts = self._view.machines[0].id in leaving  # Another worker becomes rank 0.
         is_one = 0 < sum(sizes) <= 1 + restarts
         if end.has_notice:
             is_level = self._term.directive.step + 1 == self._term.history.cursor
-            return self._has_state and is_one and is_level and not self._cover.following
-        narrows = end.resize and self._term.wanted_machines == 1 and 1 in sizes
-        return self._has_state and (narrows or (bool(end.leaving) and is_one))
+            return self._has_state and is_one and is_level
+        narrows = end.resize and self._term.wanted_machines == 1
+        narrows &= any(each.workers == 1 for each in self._view.machines)
+        return self._has_state and (narrows or (bool(leaving) and is_one))
 
     def _drops_keeper(self, end: EndOfView) -> bool:
         """Whether a rank may go whose data has come to differ since the last search."""
