@@ -169,19 +169,19 @@ def _no_notes_in_the_real_home(common_folder):
 
 @pytest.fixture(autouse=True)
 def _other_tests_are_no_part_of_a_program(request):
-    """Or each program that runs in this process would have the whole suite's source read."""
+    """Or each program that runs in this process would have the whole suite's source read.
 
-    def own_sources(find=relative.own_sources):
-        root = request.config.rootpath
-        return {
-            file: text
-            for file, text in find().items()
-            if Path(file) == request.path or not Path(file).is_relative_to(root)
-        }
+    Nor is any other module from before the test, or its result would depend on what ran before.
+    """
+    earlier, root = sys.modules.copy(), request.config.rootpath
 
     def own_modules(find=modules.own_modules):
-        root = request.config.rootpath
-        return {name: x for name, x in find().items() if not Path(x.__file__).is_relative_to(root)}
+        new = ((name, x) for name, x in find().items() if earlier.get(name) is not x)
+        return {name: x for name, x in new if not Path(x.__file__).is_relative_to(root)}
+
+    def own_sources(find=relative.own_sources):
+        files = {str(request.path), *(each.__file__ for each in own_modules().values())}
+        return {file: text for file, text in find().items() if file in files}
 
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(modules, "own_modules", own_modules)

@@ -1,6 +1,8 @@
 """A resumed process keeps its own of a few values, and of none that only shares their name."""
 
+import sys
 import time
+from importlib import import_module
 
 import pytest
 
@@ -148,6 +150,18 @@ def test_only_what_the_handler_of_a_signal_has_set_begins_afresh(program, case, 
     assert program.run(unbroken, 3, ran=ran).seen[8] == [unbroken.seen[8][0][:-6] + "True)"]
 
 
+@pytest.fixture(scope="module")
+def _stray_module(tmp_path_factory):
+    """An earlier test or a plugin may have left one, which gives `x` something else."""
+    (path := tmp_path_factory.mktemp("stray") / "stray.py").write_text("x = len([])\nx = abs(x)")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.syspath_prepend(path.parent)
+        import_module("stray")
+    yield
+    del sys.modules["stray"]
+
+
+@pytest.mark.usefixtures("_stray_module")
 @pytest.mark.parametrize("how", ["if n == 0: x =", "x = x or"])
 def test_a_reading_that_a_pass_takes_first_is_taken_anew(program, how):
     program.write("x = None", f"{how} time.monotonic()\nsee(x >= BORN)")
