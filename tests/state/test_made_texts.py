@@ -1,6 +1,7 @@
 """A fork with another output is not given a path that leads to its parent's."""
 
 import os
+import re
 from contextlib import nullcontext
 from importlib.util import find_spec
 from pathlib import Path
@@ -194,12 +195,17 @@ def test_no_command_is_given_the_path_of_a_former_setting(command, is_refused):
         "x.append(types.SimpleNamespace(file=path))",
         "x.append(f'my runs/{n + 1}{job.rank}')",
         "x.append(paths[job.rank])",
+        "x.append(f'pred.{n + 1}.{job.rank}')",
+        "x.append(f'{job.rank}')",
+        "x.append(f'lr=1,seed=1/{job.rank}')",
+        "x.append(f'2031-11-11T11:11:11-{job.rank}')",
     ],
 )
-def test_a_lone_ranks_path_is_given_to_no_new_rank_wherever_it_lies(program, keep):
+def test_a_lone_ranks_path_is_given_to_no_new_rank_wherever_it_lies(program, keep, capsys):
     inside = f"path = f'pred-{{job.rank}}'\nif not x: {keep}\nsee(x)"
     alone = program.write("x, paths = [], ['a0', 'a1']", inside).run()
     assert list(program.run(alone, 3, rank=1, size=2).carried.lost) == ["x"]
+    assert re.search("`x` holds '.*0.*', whose 0 may be the rank", capsys.readouterr().err)
     assert program.run(alone, 3, rank=0, size=2).seen[8] == alone.seen[8]
 
 
@@ -209,6 +215,11 @@ def test_a_lone_ranks_path_is_given_to_no_new_rank_wherever_it_lies(program, kee
         ("x = [f'shard-{k}0.tar' for k in range(20)]", "x.pop()"),
         ("out, x = 'runs/2030', []", "x.append(f'{out}/best.pt')"),
         ("x = []", "x.append({'top10': n / 10, 'note': f'loss {n / 10}'})"),
+        ("x = []", "x.append({'loss': f'{n / 10:.4f}', 'lr': f'{n / 999:.1e}', 'ok': f'{n:.1%}'})"),
+        ("x = []", "x.append(datetime.datetime(2030, 1, n + 1, tzinfo=datetime.UTC).isoformat())"),
+        ("x = []", "x += '2030-01-01', str(datetime.timedelta(seconds=n))"),
+        ("x = []", r"x.append(f'{n * 10},{n / 10}\n')"),
+        ("x = []", "x.append(f'step {n}/100, {n / 10} it/s')"),
     ],
 )
 def test_a_new_rank_gets_a_zero_that_no_rank_has_made(program, before, inside):

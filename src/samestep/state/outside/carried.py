@@ -423,8 +423,8 @@ class Carried:
         for each in (x for x in changes if type(x.node) is float and x.key == x.word):
             each.node = time.monotonic() if self._timings.is_reading(each.name) else each.node
         restore.prepare(changes, is_edited=is_edited)
-        if is_of_one:
-            restore.refuse_new(partial(self._texts.maybe_of_rank_0, saved=saved))
+        unfit_in = partial(self._texts.maybe_of_rank_0, saved=saved)
+        zeros = restore.refuse_new(unfit_in) if is_of_one else {}
         failed = [each for each in changes if each.name in restore.failed]
         restore.leave_out(_names(self._judge.caches_with(failed, changes)))
         restore.apply()
@@ -440,6 +440,8 @@ class Carried:
         self.lost = dict(list(lost.items())[:MOST_NAMED])
         if taken := sorted(_names(share.common) & restore.restored - restore.failed):
             _say(f"the checkpoint lacks this rank's own {listed(taken)}, so it takes the others'")
+        for name in sorted(zeros.keys() & restore.failed)[:MOST_NAMED]:
+            _say(f"`{name}` holds {zeros[name]!r:.80}, whose 0 may be the rank of the one worker")
         if share.afresh:
             _say(f"this rank lacks all or a part of {listed(share.afresh)}, in which ranks differ")
         if overridden := sorted(restore.overridden & _names(share.own)):

@@ -28,6 +28,12 @@ from samestep.state.outside.saved import Saved
 _LONGEST, _MOST_SETTINGS = 300, 2000
 _VARIABLE = re.compile(r"""(?:environ(?:\.get)?|getenv)[(\[]["'](\w+)""")
 _RANK = re.compile("^((get|global|local|my)_)?(rank|process_index)$", re.IGNORECASE)
+_FRACTION, _CLOCK = r"-?\d+\.\d+(e[-+]\d+)?%?", r"\d\d?:\d\d(:\d\d(\.\d+)?)?(Z|[-+]\d\d:\d\d)?"
+# Whole texts that name nothing: a number, a row of numbers, a time and a date.
+_FIGURES = re.compile(
+    rf"{_FRACTION}|[-+.\de%]*([,;\t][-+.\de%]*)+\n?|{_CLOCK}|\d{{4}}-\d\d-\d\d(T{_CLOCK})?"
+)
+_RATIO = re.compile(r"(?<=[ \[(])\d+/\d+(?![\w/])|(?<=[ \d])(\w+/s|s/it)(?![\w/-])")
 _DELETING = "remove", "rmtree", "unlink"
 
 
@@ -80,7 +86,7 @@ class MadeTexts:
                 seen.add(id(each))
                 todo += [Items(each)] if is_a(each, BASES) else []
                 todo += () if is_a(each, type | ModuleType) else attributes_of(each).values()
-        words = (x for x in found if "0" in x and (" " not in x or "/" in x))
+        words = (x for x in found if "0" in x and _is_a_word_or_a_path(x))
         return {x for x in words if "0" in self._with_a_zero.sub("", x)}
 
     @cached_property
@@ -116,6 +122,11 @@ class MadeTexts:
                 case ast.For(_, items) if any(word_of(x) in _DELETING for x in ast.walk(node)):
                     found.update(map(word_of, ast.walk(items)))
         return found
+
+
+def _is_a_word_or_a_path(text: str) -> bool:
+    """A line of a log is neither, though it may have "step 3/100" or "9 it/s"."""
+    return "/" in _RATIO.sub("", text) if " " in text else not _FIGURES.fullmatch(text)
 
 
 def _may_hold_once(test: ast.AST) -> bool:

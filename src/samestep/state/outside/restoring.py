@@ -241,13 +241,16 @@ class Restore:
             shape = ours.shape
         self._ready.append(_Put(change, owner, kind, known, item, shape))
 
-    def refuse_new(self, unfit_in: Callable[[Any], set[str]]) -> None:
-        """Fails each change that brings an unfit text which its part does not hold already."""
+    def refuse_new(self, unfit_in: Callable[[Any], set[str]]) -> dict[str, str]:
+        """Fails each change that brings an unfit text which its part lacks. Returns one of each."""
+        found = {}
         for change, owner, kind, _, item, _ in self._ready:
-            if unfit := unfit_in(item):
+            if (unfit := unfit_in(item)) and not change.is_quiet:
                 now = parts_of(owner, kind, self._saved).values.get(change.key)
-                if unfit - unfit_in(now):
-                    self._note(self.failed, change)
+                if new := unfit - unfit_in(now):
+                    found[change.name] = min(new)
+        self.failed.update(found)
+        return found
 
     def leave_out(self, names: set[str]) -> None:
         self._ready = [each for each in self._ready if each.change.name not in names]
