@@ -63,7 +63,9 @@ def test_survivors_cover_a_lost_machine_evenly_and_it_comes_back(shell, rank):
     seen = shell.status_when(lambda now: now.committed_steps > 5)
     lost = next(each.pid for each in seen.agents if each.id == seen.workers[rank].agent)
     os.kill(lost, signal.SIGSTOP)
-    shrunk = shell.status_when(lambda now: now.machines == 3).committed_steps
+    # A worker that becomes rank 0 starts again, and its machine follows until it has caught up.
+    seen = shell.status_when(lambda now: now.machines == 3 and not (rank == 0 and now.following))
+    shrunk = seen.committed_steps
     shell.status_when(lambda now: now.committed_steps > shrunk + 3)
     os.kill(lost, signal.SIGCONT)
     shell.status_when(lambda now: now.machines == 4)

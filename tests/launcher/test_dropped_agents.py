@@ -36,7 +36,7 @@ def test_a_resize_brings_back_as_many_agents_as_it_asks_for(tmp_path, monkeypatc
     options = SimpleNamespace(policy=lambda _: SimpleNamespace(min_machines=1))
     places = {"folder": tmp_path, "secret_file": None, "addresses": [], "coordinators": []}
     run = _WholeJob(Commands(options=options, machines=3, crew=3, **places), fresh=True, spares=0)
-    status = SimpleNamespace(suspects=[], agents=[0, 1], state="running", waiting_for="")
+    status = SimpleNamespace(suspects=[], agents=[0, 1], state="running", shortage=None)
     run.client = SimpleNamespace(report=SimpleNamespace(status=status))
     monkeypatch.setattr(run, "_start", lambda _: None)
 
