@@ -72,8 +72,10 @@ class Heartbeats:
 
     def send(self) -> None:
         now, policy = self._port.now(), self._context.policy
-        if now - self._sent_at > policy.heartbeat_s + policy.deadline_s:
-            self._awake_since = now  # The agent was paused, and its workers may have been too.
+        if (paused_s := now - self._sent_at - policy.heartbeat_s) > policy.deadline_s:
+            # Its workers may have been paused too, so that time is no part of their silence.
+            began_at = max(self._awake_since, now - self._waited_s())
+            self._awake_since = min(began_at + paused_s, now)
         self._sent_at, self._was_idle = now, self._idle()
         self._port.network.to_leader(self.build())
         self._context.evaluations.repeat()
