@@ -212,7 +212,7 @@ class Object(Named):
             for name, item in _contents(owner).items():
                 if self._inner.get(f"{prefix}{name}.") != _identity(item):
                     found[prefix + name] = item
-                    caches += [prefix + name] * _is_filled_by_reads(owner, name)
+                    caches += [prefix + name] * _is_filled_by_reads(cast(Any, type(owner)), name)
         return Parts(found, quiet=caches, private=caches, is_librarys=True)
 
     def put(self, value: Stack, key: str, item: Any) -> None:
@@ -270,8 +270,9 @@ def _is_an_adapter(kind: type) -> bool:
     return any(str(each.__module__).startswith("samestep.") for each in kind.__mro__)
 
 
-def _is_filled_by_reads(owner: Any, name: str) -> bool:
-    is_cached = is_a(getattr_static(type(owner), name, None), cached_property)
+@lru_cache(4096)
+def _is_filled_by_reads(kind: type, name: str) -> bool:
+    is_cached = is_a(getattr_static(kind, name, None), cached_property)
     return is_cached or name.endswith(_FILLED_BY_READS)
 
 
