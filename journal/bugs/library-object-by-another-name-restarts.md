@@ -16,7 +16,7 @@ A handle that it gains, as a `ctypes.CDLL` does at a first call, is named only i
 - *Take a Trainer's objects too.* That passed the whole corpus, but a subclass of the Trainer then carried `trainer.state`, and its resume exited 2. The adapter saves those itself, so what it holds is left to it.
 
 **What stays.** The search by name, since stored checkpoints file their objects under those names. It also finds pictures, and containers in objects that hold more than data.
-A tokenizer or a configuration of Transformers' counts only by name, since any call changes it. An object in a container of over 1,000 items is not found.
+A tokenizer or a configuration of Transformers' counts only by name, since any call changes it. An object in a container of over 1,000 items [is not found](library-object-in-large-container-restarts.md).
 
 **Cost.** CPU time of one checkpoint's search, in three alternating runs each:
 
