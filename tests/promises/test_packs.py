@@ -25,7 +25,8 @@ def calls(odd):
         "twice, once large": [(usual, "sum"), (np.ones(1 << 20, np.float32), "sum")],
     }.get(flaw) if odd else None
     if culprit is None:
-        culprit = [(usual + (odd and crashed.exists()), "sum")]
+        # A change that a replay confirms would be taken for a fault of the first try.
+        culprit = [(usual + (odd and crashed.exists()) * os.getpid(), "sum")]
     others = [(f"layer{i}", np.ones(100_000 + i, np.float32), "sum") for i in range(24)]
     found = others[:15] + [("culprit", *call) for call in culprit] + others[15:]
     reverse = {"retry, taken apart": crashed.exists(), "retry, packed": not crashed.exists()}
@@ -66,6 +67,7 @@ def test_the_step_is_not_committed(shell, flaw, machines, workers, slot, waits):
     ]
     assert "culprit" in last_line
     assert "layer" not in last_line
+    assert ("a retry gave other bits" in last_line) == (CODES[flaw] == 4)
     assert shell.committed_steps() == 3
 
 
