@@ -115,6 +115,8 @@ def test_it_is_restored(program, case):
 def test_a_fork_ends_like_its_parent(shell, case):
     before, change, value = (RESTORED | LARGE)[case]
     require_libraries(before)
+    # The fork has more workers, which a text with a 0 in it would forbid.
+    change = change.replace("log.error(n)", "log.error(n + 1)")
     write(shell, before=before, loop=f"{change}; state['w'] += sum(repr({value}).encode())")
     whole = result(run(shell, "--keep-every", 6, workers=1))
     shell.run("fork", "run", "--at", 6, "--dir", "fork")

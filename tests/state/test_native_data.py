@@ -116,7 +116,9 @@ def test_it_is_restored(program, restored):
 @pytest.mark.slow
 def test_a_fork_ends_like_its_parent(shell, restored):
     before, change, value = restored
-    write(shell, before=before, loop=f"{change}; state['w'] += sum(repr({value}).encode())")
+    # The fork has more workers, which a text with a 0 in it would forbid.
+    loop = f"n += 1; {change}; state['w'] += sum(repr({value}).encode())"
+    write(shell, before=before.replace('k="0"', 'k="2"'), loop=loop)
     whole = result(run(shell, workers=1))
     shell.run("fork", "run", "--at", 6, "--dir", "fork")
     assert result(run(shell, workers=2, folder="fork")) == whole
