@@ -124,7 +124,7 @@ def test_a_promise_in_another_list_is_remembered(shell, first):
     Hosts(shell, first, "--until", 3, *shell.endless).ends_with(75)
     later = ",".join(Hosts(shell, "ABD", without="ABD").target.addresses)
     with closing(Ledger(shell.folder / "A/coordinator-0", coordinators=3)) as ledger:
-        lists = with_promise(ledger.lists, later, term := ledger.promised + 1)
+        lists = with_promise(ledger.lists, later, term := ledger.promised + 1, {})
         ledger.write([Write(term, ledger.outline, False, lists=lists)])
     shutil.rmtree(shell.folder / "B", ignore_errors=True)
     options = "--until", 6, *shell.endless

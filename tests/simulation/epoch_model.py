@@ -1,6 +1,6 @@
 """An exhaustive search of rules 7 to 12 of docs/ledger.md, over moved seats and changed lists.
 
-    python -m tests.simulation.epoch_model HOSTS TERMS
+    python -m tests.simulation.epoch_model HOSTS TERMS [SWAPS]
 
 One step is a whole term, which is cut short at any point. Its coordinators are started in any set
 that was ever in force, or in a new one on any three hosts, so no launcher's choice is trusted.
@@ -8,6 +8,7 @@ Terms do not overlap: the simulator has that. The sets, the guard's names for th
 choice of a log are the real ones.
 
 One disk may be emptied, at any time. No launch has three empty disks, and no ledger is adopted.
+With a third number, so many times a host gives its address to the one that has none, which reboots.
 """
 
 import sys
@@ -25,7 +26,7 @@ from samestep.protocol.consensus.messages import (
     Ending,
     Heritage,
     Position,
-    Stay,
+    next_stay,
     with_promise,
 )
 from samestep.storage.rollback_guard import company_of
@@ -42,6 +43,7 @@ class Host(NamedTuple):
     mark: str = ""
     guard: int = 0  # The company in which it is a voter.
     lists: tuple = NO_LISTS
+    ledger_id: int = 0
 
     @property
     def position(self):
@@ -52,6 +54,7 @@ class State(NamedTuple):
     hosts: tuple
     committed: tuple
     sets: frozenset  # All that have been in force.
+    outsider: Host = Host(ledger_id=98)  # It has no address.
 
 
 def subsets(items):
@@ -84,24 +87,27 @@ class Rules:
         return host.guard in companies(seats, place)
 
     def first_lists(self, seats, term):
-        return (Stay(name_of(seats), term),)
+        ids = {address: 1 + int(address) for address in seats.addresses}
+        return self.lists_after(Host(), seats, term, ids, stores=True)
 
-    def lists_after(self, host, seats, term, *, stores):
+    def lists_after(self, host, seats, term, ids, *, stores):
         """What a ledger keeps once it has promised in this set, or has stored a log there."""
-        name = name_of(seats)
-        return (Stay(name, term),) if stores else with_promise(host.lists, name, term)
+        facts = host.lists, name_of(seats), term, ids
+        return (next_stay(*facts),) if stores else with_promise(*facts)
 
     def mark_after(self, host, seats):
         """What a launcher leaves, once its set has a leader."""
         return name_of(seats)
 
     def have_heritage(self, hosts, seats):
+        """`hosts` has each by its place."""
+
         def status(name, host):
             found = {"heritage": Heritage(host.mark, (), False), "promised": host.promised}
-            found |= {"lists": host.lists, "seats": seats}
+            found |= {"lists": host.lists, "seats": seats, "ledger_id": host.ledger_id}
             return SimpleNamespace(sender=name, position=host.position, **found)
 
-        return not shortfall([status(str(at), each) for at, each in enumerate(hosts)])
+        return not shortfall([status(str(at), each) for at, each in hosts.items()])
 
     def is_in_force(self, proposal, opened):
         return sum(str(place) in proposal.addresses for place in opened) >= 2
@@ -122,7 +128,8 @@ class Rules:
                 sets.add(self.new_set(roster, held))
             for seats in (x for x in sets if all(str(at) in x.addresses for at in roster)):
                 votes = sum(self.votes(hosts[at], at, seats) for at in roster)
-                may_elect = votes >= 2 or (len(own) == 3 and self.have_heritage(own, seats))
+                placed = dict(zip(roster, own, strict=True))
+                may_elect = votes >= 2 or (len(own) == 3 and self.have_heritage(placed, seats))
                 if may_elect and all(self.may_start(each, seats) for each in own):
                     yield seats, roster
 
@@ -130,21 +137,23 @@ class Rules:
         """Each state in which that term may end."""
         best, hosts = adopted(state, roster), list(state.hosts)
         term, company = 1 + max(hosts[at].promised for at in roster), present(seats)
+        ids = dict.fromkeys(seats.addresses, 0) | {str(at): hosts[at].ledger_id for at in roster}
         for at in roster:
             guard = company * self.votes(hosts[at], at, seats)
             stored = seats if seats.number else hosts[at].seats
-            lists = self.lists_after(hosts[at], seats, term, stores=False)
+            lists = self.lists_after(hosts[at], seats, term, ids, stores=False)
             hosts[at] = hosts[at]._replace(promised=term, guard=guard, seats=stored, lists=lists)
         for proposal in proposals(seats, best, len(hosts), entry):
             for opened in subsets(roster):
                 after, sets, log = list(hosts), state.sets | {seats}, state.committed
                 for at in opened:
                     among, mark = None if seats.is_plain else seats, hosts[at].mark
-                    lists = self.lists_after(hosts[at], seats, term, stores=True)
-                    after[at] = Host(best.log, term, term, proposal, among, mark, company, lists)
+                    lists = self.lists_after(hosts[at], seats, term, ids, stores=True)
+                    facts = proposal, among, mark, company, lists, hosts[at].ledger_id
+                    after[at] = Host(best.log, term, term, *facts)
                 if proposal and proposal not in sets and self.is_in_force(proposal, opened):
                     sets, log = sets | {proposal}, best.log
-                yield State(tuple(after), log, sets)
+                yield State(tuple(after), log, sets, state.outsider)
                 if proposal or len(opened) < 2:
                     continue
                 for at in roster:
@@ -152,7 +161,8 @@ class Rules:
                 for took in subsets(opened):
                     log = (*best.log, entry)
                     grown = (x._replace(log=log) if at in took else x for at, x in enumerate(after))
-                    yield State(tuple(grown), log if len(took) >= 2 else best.log, sets)
+                    committed = log if len(took) >= 2 else best.log
+                    yield State(tuple(grown), committed, sets, state.outsider)
 
 
 @cache
@@ -184,31 +194,46 @@ def starts(rules, size):
 
     first = Seats.of("012")
     moved = first.replacing("2", "3", line=99, length=2)
-    old, new, rest = serving(first, 1), serving(moved, 3), (Host(),) * (size - 4)
-    yield State((old, old, old, Host(), *rest), old.log, frozenset([first]))
-    yield State((new, new, old, new, *rest), old.log, frozenset([first, moved]))
+    old, new = serving(first, 1), serving(moved, 3)
+    for hosts, sets in ((old, old, old), [first]), ((new, new, old, new), [first, moved]):
+        if len(hosts) <= size:
+            every = enumerate((*hosts, *[Host()] * (size - len(hosts))), 1)
+            named = tuple(each._replace(ledger_id=number) for number, each in every)
+            yield State(named, old.log, frozenset(sets))
 
 
-def search(rules, size, terms):
+def with_host(state, at, host):
+    return state._replace(hosts=(*state.hosts[:at], host, *state.hosts[at + 1 :]))
+
+
+def search(rules, size, terms, swaps=0):
     """Returns how many states there are. No election from any may lack a commit, and one is won."""
     rosters = [each for count in (2, 3) for each in combinations(range(size), count)]
-    level, count = {(each, False): () for each in starts(rules, size)}, 0
+    level, count = {(each, False, 0): () for each in starts(rules, size)}, 0
     for entry in range(1, terms + 1):
-        for (state, _), story in [each for each in level.items() if not each[0][1]]:
+        fit = set(level)  # These have had no new fault since their last term.
+        for (state, _, swapped), story in [each for each in level.items() if not each[0][1]]:
             for at in range(size):
-                hosts = *state.hosts[:at], Host(), *state.hosts[at + 1 :]
-                level[state._replace(hosts=hosts), True] = (*story, f"{at} is emptied")
+                after = with_host(state, at, Host(ledger_id=99))
+                level[after, True, swapped] = (*story, f"{at} is emptied")
+        for (state, is_damaged, swapped), story in list(level.items()):
+            for at in range(size) if swapped < swaps else ():
+                after = with_host(state, at, state.outsider._replace(guard=0))
+                after = after._replace(outsider=state.hosts[at])
+                level[after, is_damaged, swapped + 1] = (*story, f"{at} is swapped")
         reached, count = {}, count + len(level)
-        for (state, is_damaged), story in level.items():
+        for (state, is_damaged, swapped), story in level.items():
             done = state.committed
             short = [x for x in rosters if adopted(state, x).log[: len(done)] != done]
             for election in rules.elections(state, short):
                 raise Violation(f"a commit is lost by {election} after {story}, in {state}")
-            if not (is_damaged or next(rules.elections(state, rosters), None)):
+            must_go_on = not is_damaged and (state, is_damaged, swapped) in fit
+            if must_go_on and not next(rules.elections(state, rosters), None):
                 raise Violation(f"no launch goes on after {story}, in {state}")
             for seats, roster in rules.elections(state, rosters) if entry < terms else ():
                 for after in rules.terms(state, seats, roster, entry):
-                    reached[after, is_damaged] = *story, (seats.order, seats.addresses, roster)
+                    told = *story, (seats.order, seats.addresses, roster)
+                    reached[after, is_damaged, swapped] = told
         level = reached
     return count
 

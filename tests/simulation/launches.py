@@ -318,9 +318,15 @@ def launch_again_and_again(world, job):
         hosts = names[:size] if random.random() < 0.7 else random.sample(names, size)
 
 
-def simulate_lost_hosts(world):
-    """Each launch loses a host within its election. Disks are emptied, and none is put back."""
-    job, random = Job(world, "abcd"), world.random
+def simulate_lost_hosts(world, *, swaps=False):
+    """Each launch loses a host within its election. Disks are emptied, and none is put back.
+
+    With `swaps`, a host is often exchanged for its double, which has its name and another disk.
+    """
+    job, random = Job(world, "abc" if swaps else "abcd"), world.random
+    doubles = {name: Machine(name) for name in job.machines}
+    for each in doubles.values():
+        each.database_id += 1
     job.launch("abc", "abc")
     require(job.goes_on(), "no progress at the start")
     for _ in range(8):
@@ -331,6 +337,11 @@ def simulate_lost_hosts(world):
         if random.random() < 0.3:
             for machine in job.machines.values():
                 machine.rollback_guard = None
+        if swaps and random.random() < 0.7:
+            name = random.choice("abc")
+            job.machines[name], doubles[name] = doubles[name], job.machines[name]
+            job.machines[name].rollback_guard = None
+            world.note("host swapped", name)
         hosts = sorted(random.sample(list(job.machines), 3))
         if not any(job.machines[name].head.outline.term for name in hosts):
             return  # That would be a new job.

@@ -2,6 +2,7 @@
 
 from itertools import takewhile
 from random import Random
+from zlib import crc32
 
 from samestep.protocol.consensus import TICK_S, Node, Outline, Write
 from samestep.protocol.consensus.lineage import settled_digests
@@ -17,7 +18,7 @@ class Host:
 
     def __init__(self, address):
         self.address = address
-        self.database_id, self.head, self.rows = 0, EMPTY, {}
+        self.database_id, self.head, self.rows = crc32(address.encode()), EMPTY, {}
         self.backups = []
         self.rollback_guard = None
         self.damaged = False
@@ -78,6 +79,7 @@ class Coordinator(Process):
         self.node = Node(
             me=self.address,
             coordinators=self.first_list(),
+            ledger_id=host.database_id,
             disk=self,
             host=self,
             listener=self,

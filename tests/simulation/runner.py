@@ -31,6 +31,7 @@ SCENARIOS = {
     "seats": seats.simulate,
     "launches": launches.simulate,
     "elections": launches.simulate_lost_hosts,
+    "doubles": partial(launches.simulate_lost_hosts, swaps=True),
     "job": job.simulate,
     "followers": partial(job.simulate, balance=True),
     "alone": partial(job.simulate, balance=True, alone=True),

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from samestep.core.messages.status import CoordinatorStatus, Presence
 from samestep.core.seats import Holding, Seats
 from samestep.protocol.choice_of_seats import Outset
+from samestep.protocol.consensus import heritage
 from samestep.protocol.consensus.heritage import Service
 from samestep.protocol.consensus.lineage import Lineage
 from samestep.protocol.succession import host_in
@@ -32,6 +33,14 @@ def test_no_commit_is_lost_with_a_host_that_dies_in_an_election(monkeypatch):
     with pytest.raises(Violation, match="learned another entry"):
         for seed in range(24, 400):
             run_seed("elections", seed)
+
+
+@pytest.mark.parametrize("seed", [15, 39])
+def test_a_host_makes_no_majority_once_its_double_has_served(seed, monkeypatch):
+    assert run_seed("doubles", seed)["host swapped"]
+    monkeypatch.setattr(heritage, "_is_displaced", lambda *_: False)
+    with pytest.raises(Violation, match="learned another entry"):
+        run_seed("doubles", seed)
 
 
 @pytest.mark.parametrize("seed", [79, 110])

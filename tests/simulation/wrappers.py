@@ -21,9 +21,9 @@ def starts_as_a_voter(init, log, *arguments):
     log.voter = True
 
 
-def votes_after_a_promise(promise, log, term):
+def votes_after_a_promise(promise, log, *arguments):
     log.voter = True
-    promise(log, term)
+    promise(log, *arguments)
 
 
 def heeds_no_roster(admit, node, ballot):

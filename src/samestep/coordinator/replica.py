@@ -240,6 +240,7 @@ class Replica:
             coordinators=self._list,
             seats=self._disk.seats,
             found=self._disk.found,
+            ledger_id=self._disk.ledger_id,
             disk=self._disk,
             host=self,
             listener=self._listener,
@@ -311,6 +312,7 @@ class _Disk:
         is_spare = address not in seats.addresses
         self.seats = seats = ledger.holding.start_among(seats, is_spare=is_spare)
         self.settled = ledger.settled
+        self.ledger_id = int.from_bytes(ledger.database_id[:8], "big")
         position = ledger.outline.position
         try:
             self._guard = RollbackGuard(

@@ -47,12 +47,14 @@ class Candidate:
     def __init__(self, log: Log, peers: Peers, lineage: Lineage, boot: int, send: Send) -> None:
         polled = peers.heard.values()
         term = 1 + max([log.promised, *(status.promised for status in polled)])
-        self.ballot = Ballot(peers.me, term, (boot, *(status.boot for status in polled)))
+        ids = {status.sender: status.ledger_id for status in polled} | {peers.me: log.ledger_id}
+        by_seat = tuple(ids.get(address, 0) for address in peers.seats.addresses)
+        self.ballot = Ballot(peers.me, term, (boot, *(status.boot for status in polled)), by_seat)
         self._log, self._peers, self._lineage, self._send = log, peers, lineage, send
         self._promises: dict[str, Promise] = {}
         self._unconfirmed: set[str] | None = None  # None until the set is complete.
         self._copy: LogCopy | None = None
-        log.promise(term)
+        log.promise(term, by_seat)
 
     @property
     def adopted(self) -> Outline | None:

@@ -6,9 +6,13 @@ the ledgers themselves are counted, before an election changes any.
 
 A list commits only after a majority of the last one's ledgers have promised in it, and each stores
 that with its promise. So every majority of the earlier list has one that knows of the later.
+
+So it is with a new ledger at an old address. It votes only after a majority of the others have
+promised in a ballot that names it, so every majority that has the former one has one that knows.
 """
 
 from collections.abc import Collection
+from itertools import combinations
 from typing import NamedTuple
 
 from samestep.core.seats import name_of
@@ -71,6 +75,8 @@ def shortfall(everyone: Collection[PeerStatus]) -> str | None:
     later = sorted({name for each in everyone for name in _absent_lists(first, each, everyone)})
     if later:
         old += f", and the job may have gone on among {' or '.join(later)}"
+    for each in sorted(x.sender for x in everyone if _is_displaced(x, everyone)):
+        old += f", and another ledger has taken the place of the one that {each} has now"
     return (
         f"the ledger of {first.sender} may lack commits, since the first hosts have only a "
         f"minority of the job's last {len(everyone)} ledgers{old}. Put the hosts with the others "
@@ -93,16 +99,39 @@ def _best(everyone: Collection[PeerStatus]) -> list[PeerStatus]:
 
 
 def _fellows(best: PeerStatus, everyone: Collection[PeerStatus]) -> set[str]:
-    """The ledgers that served with this one, and know of no later list that is not at hand."""
-    found: set[str] = set()
-    for each in everyone:
-        if not each.position.term:
-            continue
-        if not each.heritage:  # It has had a leader among the present coordinators.
-            found.add(each.sender)
-        elif _served_with(best, each) and not _absent_lists(best, each, everyone):
-            found.update(each.heritage.ledgers or [each.sender])
-    return found
+    """The ledgers that served with this one, and know of no later list that is not at hand.
+
+    They are the most of which none has seen another displaced. The word of one outside them is not
+    needed, and may be stale.
+    """
+    found = [
+        each
+        for each in everyone
+        if each.position.term
+        # With no heritage, it has had a leader among the present coordinators.
+        if not each.heritage
+        or (_served_with(best, each) and not _absent_lists(best, each, everyone))
+    ]
+    groups = (each for size in range(len(found) + 1) for each in combinations(found, size))
+    sound = (group for group in groups if not any(_is_displaced(each, group) for each in group))
+    return max(({name for each in group for name in _ledgers(each)} for group in sound), key=len)
+
+
+def _ledgers(status: PeerStatus) -> tuple[str, ...]:
+    return (status.heritage and status.heritage.ledgers) or (status.sender,)
+
+
+def _is_displaced(one: PeerStatus, witnesses: Collection[PeerStatus]) -> bool:
+    """Whether a ballot that is later than its log has had another ledger in its stead."""
+    own = (x.address for stay in one.lists for x in stay.sightings if x.ledger_id == one.ledger_id)
+    addresses = {one.sender, *own}
+    return bool(one.position.term) and any(
+        each.address in addresses and each.last_term > one.position.term
+        for witness in witnesses
+        for stay in witness.lists
+        if all(each.ledger_id != one.ledger_id for each in stay.sightings)
+        for each in stay.sightings
+    )
 
 
 def _service(status: PeerStatus) -> Service:

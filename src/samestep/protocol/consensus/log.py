@@ -5,7 +5,7 @@ small blocks that change nothing, and one last write of the outline adopts them 
 """
 
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Protocol
 
 from msgspec import Struct
@@ -13,12 +13,13 @@ from msgspec import Struct
 from samestep.core.seats import Seats
 from samestep.protocol.consensus.messages import (
     NO_LISTS,
+    Ballot,
     Block,
     Fetch,
     Lists,
     Outline,
     Send,
-    Stay,
+    next_stay,
     with_promise,
 )
 
@@ -61,12 +62,13 @@ def fill_block(payloads: Iterable[bytes]) -> list[bytes]:
 
 
 class Log:
-    def __init__(self, disk: LogDisk, found: Write, among: Seats) -> None:
+    def __init__(self, disk: LogDisk, found: Write, among: Seats, ledger_id: int) -> None:
+        self.ledger_id = ledger_id
         self.promised = found.promised
         self.outline = found.outline
         self.voter = found.voter
         self.seats, self._among = found.seats, among
-        self.lists = found.lists
+        self.lists = self._lists_once_stored = found.lists
         self.durable = found
         self.unsynced: deque[Write] = deque()
         # How much of which other log is on hand. It lets a copy outlive a change of term.
@@ -74,11 +76,16 @@ class Log:
         self._disk = disk
         self._recent: deque[Block] = deque()
 
-    def promise(self, term: int) -> None:
+    def promise(self, term: int, ledger_ids: Sequence[int] = ()) -> None:
         """Rule 9: the disk says in which list, since that may then commit without this ledger."""
         self.promised = term
-        self.lists = with_promise(self.lists, self._among.name, term)
+        self.lists = with_promise(self.lists, self._among.name, term, self._by_seat(ledger_ids))
         self._write(None)
+
+    def serve(self, ballot: Ballot) -> None:
+        """Call before this ballot's log is stored."""
+        ids = self._by_seat(ballot.ledger_ids)
+        self._lists_once_stored = (next_stay(self.lists, self._among.name, ballot.term, ids),)
 
     def enter(self, seats: Seats, *, keeps_vote: bool) -> None:
         """Rule 11. Each later promise reaches the disk together with these seats.
@@ -97,7 +104,8 @@ class Log:
     def store(self, outline: Outline, block: Block | None = None) -> None:
         """Rule 5: raise the promise, become this log and become a voter, in one transaction."""
         self.promised = outline.term
-        self.lists = (Stay(self._among.name, outline.term),)
+        self.lists = self._lists_once_stored
+        assert self.lists[0].first_term == outline.term
         self.outline = outline
         self.voter, self.seats = True, None if self._among.is_plain else self._among
         self.staged = (outline, 0)
@@ -114,6 +122,10 @@ class Log:
         term, term_stop = self.outline.term_at(start)
         stop = min(stop, term_stop, start + BLOCK_ENTRIES)
         return Block(term, start, fill_block(self._payloads(term, start, stop)))
+
+    def _by_seat(self, ledger_ids: Sequence[int]) -> dict[str, int]:
+        addresses = self._among.addresses
+        return dict(zip(addresses, ledger_ids or [0] * len(addresses), strict=True))
 
     def _payloads(self, term: int, start: int, stop: int) -> Iterator[bytes]:
         while start < stop:

@@ -6,7 +6,7 @@ for one set of coordinators, and `lineage` deals with the logs of others.
 """
 
 from bisect import bisect_right
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from operator import itemgetter
 from typing import NamedTuple
 
@@ -15,11 +15,20 @@ from msgspec import Struct
 from samestep.core.seats import Seats
 
 
+class Sighting(NamedTuple):
+    """A ledger that a ballot has named at an address."""
+
+    address: str
+    ledger_id: int
+    last_term: int
+
+
 class Stay(NamedTuple):
-    """A ledger's time in one list of coordinators."""
+    """A ledger's time in one list of coordinators, while no seat has had another ledger."""
 
     name: str  # That list's `Seats.name`.
     first_term: int
+    sightings: tuple[Sighting, ...] = ()
 
 
 # The list in which a log was stored, and each in which its ledger has promised since.
@@ -27,8 +36,19 @@ Lists = tuple[Stay, ...]
 NO_LISTS: Lists = (Stay("", 0),)  # Of an empty ledger, or one that a release up to 0.6 wrote.
 
 
-def with_promise(lists: Lists, name: str, term: int) -> Lists:
-    return lists if lists[-1].name == name else (*lists, Stay(name, term))
+def next_stay(lists: Lists, name: str, term: int, ids: Mapping[str, int]) -> Stay:
+    """`ids` has each seat's ledger, or 0 if the ballot lacks it. Then the last sighting holds."""
+    unheard = {address for address, each in ids.items() if not each}
+    kept = [x for x in lists[-1].sightings if x.address in unheard]
+    new = [Sighting(address, each, term) for address, each in ids.items() if each]
+    return Stay(name, term, tuple(sorted(kept + new)))
+
+
+def with_promise(lists: Lists, name: str, term: int, ids: Mapping[str, int]) -> Lists:
+    last, stay = lists[-1], next_stay(lists, name, term, ids)
+    if last.name == name and {x[:2] for x in last.sightings} <= {x[:2] for x in stay.sightings}:
+        return (*lists[:-1], stay._replace(first_term=last.first_term))
+    return (*lists, stay)
 
 
 class Position(NamedTuple):
@@ -94,6 +114,7 @@ class Ballot(Struct, frozen=True, array_like=True):
     leader: str
     term: int
     roster: tuple[int, ...]
+    ledger_ids: tuple[int, ...] = ()  # For rule 9: by seat, with 0 for one outside the roster.
 
 
 class Claim(Struct, frozen=True, array_like=True):
@@ -132,8 +153,8 @@ class PeerStatus(_Message):
 
     It never waits for the disk.
 
-    But for its seats, its claim, its heritage and its lists, it only decides who campaigns and
-    when, so a stale one costs only time.
+    But for its seats, its claim, its heritage, its lists and its id, it only decides who campaigns
+    and when, so a stale one costs only time.
     """
 
     seats: Seats
@@ -149,6 +170,7 @@ class PeerStatus(_Message):
     heritage: Heritage | None = None
     most_settled: int = 0  # The most entries that a seat's ledger has claimed to the sender.
     lists: Lists = NO_LISTS
+    ledger_id: int = 0  # An emptied disk has a new one, and a backup has not.
     filler: bytes = b""  # So that it is not heard over a link that carries only small packets.
 
 

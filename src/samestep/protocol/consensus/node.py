@@ -78,6 +78,7 @@ class Node:
         me: str,
         coordinators: Collection[str],
         found: Write,
+        ledger_id: int,
         disk: LogDisk,
         host: Host,
         listener: Listener,
@@ -94,7 +95,7 @@ class Node:
         seats = seats or found.seats or Seats.of(coordinators)
         self._list = tuple(sorted(coordinators))
         self.lineage = Lineage(me, settled)
-        self.log = Log(disk, found, seats)
+        self.log = Log(disk, found, seats, ledger_id)
         self.peers = Peers(me, seats)
         self.boot = random.getrandbits(63)
         self.role: Candidate | LogLeader | LogFollower | None = None
@@ -326,7 +327,7 @@ class Node:
             return
         if ballot.term > self.log.promised:
             self._resign()
-            self.log.promise(ballot.term)
+            self.log.promise(ballot.term, ballot.ledger_ids)
             self._promise = promise_of(self._me, ballot, self.log, self.lineage)
         elif self._promise and self._promise.ballot == ballot:
             self._send_promise()
@@ -515,7 +516,8 @@ class Node:
         its = peers.reachable.get(leader or "")
         lacks = its.lacks_machines if its else self.leading and self.lacks_machines
         ledgers = self.heritage, self.lineage.most_settled(peers.others), log.lists
-        return PeerStatus(self._me, peers.seats, *state, *news, lacks, peers.slack, *ledgers)
+        facts = *state, *news, lacks, peers.slack, *ledgers
+        return PeerStatus(self._me, peers.seats, *facts, ledger_id=log.ledger_id)
 
     # Telling the listener.
 

@@ -27,6 +27,7 @@ class LogLeader:
         self._probe = 0
         self._echoed: dict[str, int] = {}
         openings = (*adopted.openings, (ballot.term, adopted.length))
+        log.serve(ballot)
         log.store(Outline(openings, adopted.length, proposal))
         self.tick()
 
@@ -97,6 +98,7 @@ class LogFollower:
         self._opening = outline.openings[-1][1]
         self._leader_reported = 0
         self._probe = 0
+        log.serve(ballot)
 
     @property
     def reported(self) -> int | None:
