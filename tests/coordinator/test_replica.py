@@ -77,6 +77,8 @@ async def test_entries_survive_a_resume_on_other_ports(cluster):
     replica = cluster.up[0].replica
     assert replica.read(2) == b"c"
     assert replica.read_range(1, 9) == [(1, b""), (2, b"c")]
+    # It may have learned the entry from the others' syncs, before its own.
+    await until(lambda: read_log(cluster.folders[0]).position.length == 3)
     assert list(read_log(cluster.folders[0]).payloads) == [b"a", b"", b"c"]
     assert not any(note_path(address).exists() for address in {*old} - {*cluster.addresses})
 
