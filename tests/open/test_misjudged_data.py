@@ -54,8 +54,9 @@ def test_a_librarys_object_in_a_long_list_is_restored_or_named(program):
 
 
 @open_bug("new-rank-takes-a-path-without-a-zero")
-def test_a_new_rank_is_not_given_a_path_that_counts_ranks_from_one(program):
-    alone = program.write("x = []", "if not x: x.append(f'part-{job.rank + 1}')\nsee(*x)").run()
+def test_a_new_rank_is_not_given_a_path_with_its_rank_under_another_name(program):
+    inside = "k = job.rank + 1\nif not x: x.append(f'part-{k}')\nsee(*x)"
+    alone = program.write("x = []", inside).run()
     new = program.run(alone, 3, rank=1, size=2)
     assert alone.seen[8] == ["('part-1',)"]
     expect(bool(new.carried.lost) or new.seen[8] == ["('part-2',)"])

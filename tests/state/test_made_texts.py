@@ -228,6 +228,55 @@ def test_a_new_rank_gets_a_zero_that_no_rank_has_made(program, before, inside):
     assert new.seen[8] == alone.seen[8] and not new.carried.lost
 
 
+@pytest.mark.parametrize(
+    "inside",
+    [
+        "if not x: x.append(f'part-{job.rank + 1}')",
+        "if not x: path = 'part-%d' % (job.rank + 1); x.append(path)",
+        "if n == 0: x = pathlib.Path(f'part-{job.rank + 1}')",
+        "x.append(f'part-{job.rank + 1}.{n + 2}.txt')",
+        "x += ['part-' + str(1 + job.rank)]",
+    ],
+)
+def test_a_new_rank_is_not_given_a_path_that_counts_ranks_from_one(program, inside, capsys):
+    alone = program.write("x = []", f"{inside}\nsee(x)").run()
+    assert "x" in program.run(alone, 3, rank=1, size=2).carried.lost
+    assert re.search("`x` holds 'part-1.*', whose 1 may come from", capsys.readouterr().err)
+    assert program.run(alone, 3, rank=0, size=2).seen[8] == alone.seen[8]
+
+
+def test_a_new_rank_makes_such_a_path_if_the_program_asks_for_it(program):
+    alone = program.write("x = ''", "if not x: x = f'part-{job.rank + 1}'\nsee(x)").run()
+    new = program.run(alone, 3, rank=1, size=2)
+    assert new.seen[8] == ["('part-2',)"] and not new.carried.lost
+
+
+@pytest.mark.parametrize(
+    "inside",
+    [
+        "print(f'worker {job.rank + 1} has {x}')",
+        "note = f'worker {job.rank + 1} has {x}'",
+        "if n == 1: log.append(f'worker {job.rank + 1} is at step {n}')",
+        "if job.rank == 0: note = f'part-{job.rank + 1}'; del note",
+    ],
+)
+def test_a_new_rank_gets_a_one_that_no_rank_has_made(program, inside):
+    inside = f"if n == 1: x += f'best-{{n}}.pt', 'top1'\n{inside}\nsee(x)"
+    alone = program.write("x, log = [], []", inside).run()
+    new = program.run(alone, 3, rank=1, size=2)
+    assert new.seen[8] == alone.seen[8] and not new.carried.lost
+
+
+@pytest.mark.slow
+def test_a_job_that_counts_ranks_from_one_grows_from_its_origin(shell):
+    loop = "if not files: files.append(f'part-{job.rank + 1}')"
+    write(shell, before="files = []", loop=loop, after="assert once(files[0])")
+    run(shell, "--until", 6, workers=1, code=75)
+    assert "`files` holds 'part-1'" in run(shell, workers=2, code=2).err
+    run(shell, "--recover", "origin", workers=2)
+    assert {each.name for each in shell.folder.glob("part-*")} == {"part-1", "part-2"}
+
+
 @pytest.mark.slow
 def test_a_new_rank_does_not_write_to_the_path_that_the_first_has_listed(shell):
     loop = """

@@ -441,7 +441,8 @@ class Carried:
         if taken := sorted(_names(share.common) & restore.restored - restore.failed):
             _say(f"the checkpoint lacks this rank's own {listed(taken)}, so it takes the others'")
         for name in sorted(zeros.keys() & restore.failed)[:MOST_NAMED]:
-            _say(f"`{name}` holds {zeros[name]!r:.80}, whose 0 may be the rank of the one worker")
+            sign = "0 may be" if "0" in zeros[name] else "1 may come from"
+            _say(f"`{name}` holds {zeros[name]!r:.80}, whose {sign} the rank of the one worker")
         if share.afresh:
             _say(f"this rank lacks all or a part of {listed(share.afresh)}, in which ranks differ")
         if overridden := sorted(restore.overridden & _names(share.own)):

@@ -34,6 +34,7 @@ _FIGURES = re.compile(
     rf"{_FRACTION}|[-+.\de%]*([,;\t][-+.\de%]*)+\n?|{_CLOCK}|\d{{4}}-\d\d-\d\d(T{_CLOCK})?"
 )
 _RATIO = re.compile(r"(?<=[ \[(])\d+/\d+(?![\w/])|(?<=[ \d])(\w+/s|s/it)(?![\w/-])")
+_ZERO, _FIRST = re.compile("0"), re.compile(r"0|(?<!\d)1(?!\d)")
 _DELETING = "remove", "rmtree", "unlink"
 
 
@@ -71,9 +72,10 @@ class MadeTexts:
         self._sources[change.label] = _texts_in(item), change.base.sources
         return change.base.job == self._job or self._settings.keys() >= {*change.base.sources}
 
-    def maybe_of_rank_0(self, item: Any, saved: Saved) -> set[str]:
+    def maybe_of_rank_0(self, change: Change, item: Any, saved: Saved) -> set[str]:
         """The words and paths in it that have a 0, which none of this process's settings explains.
 
+        So does a 1 count, in what the source fills from a rank, since it may count ranks from one.
         What the program began with is not opened, since its changes come by themselves.
         """
         todo, seen, found = [item], set[int](), set[str]()
@@ -86,8 +88,13 @@ class MadeTexts:
                 seen.add(id(each))
                 todo += [Items(each)] if is_a(each, BASES) else []
                 todo += () if is_a(each, type | ModuleType) else attributes_of(each).values()
-        words = (x for x in found if "0" in x and _is_a_word_or_a_path(x))
-        return {x for x in words if "0" in self._with_a_zero.sub("", x)}
+        digit = _FIRST if change.word in self._of_a_rank else _ZERO
+        words = (x for x in found if digit.search(x) and _is_a_word_or_a_path(x))
+        return {x for x in words if digit.search(self._with_a_zero.sub("", x))}
+
+    @cached_property
+    def _of_a_rank(self) -> set[str]:
+        return {word for asked, made in _guards() for word in asked | made}
 
     @cached_property
     def _with_a_zero(self) -> re.Pattern[str]:
@@ -148,13 +155,18 @@ def _is_a_count(place: Any, text: str) -> bool:
 
 
 def made_for_one_rank(changes: list[Change]) -> set[str]:
-    """The texts with a 0 in them that the source makes from a rank if it lacks them, by name."""
-    words = set[str]()
+    """The texts with a 0 or a 1 that the source makes from a rank if it lacks them, by name."""
+    words = {word for asked, made in _guards() for word in asked & made}
+    return {x.name for x in changes if x.word in words and _FIRST.search(_text_of(x.node))}
+
+
+def _guards() -> Iterator[tuple[set[str], set[str]]]:
+    """The words that a test asks for, and those that are made from a rank behind it."""
     for node in (x for text in own_sources().values() for x in ast.walk(scopes_in(text)[0])):
         tests: Sequence[ast.AST]
         guarded: Sequence[ast.AST]
         match node:
-            case ast.If(test) | ast.Assign(_, test):
+            case ast.If(test) | ast.Assign(_, test) | ast.AugAssign(_, _, test) | ast.Expr(test):
                 tests, guarded = [test], [node]
             case ast.Try(tests, guarded):
                 pass
@@ -162,13 +174,19 @@ def made_for_one_rank(changes: list[Change]) -> set[str]:
                 continue
         for each in (x for top in guarded for x in ast.walk(top)):
             if made := _made_from_a_rank(each):
-                words |= made & {_asked_for(x) for top in tests for x in ast.walk(top)}
-    return {x.name for x in changes if x.word in words and "0" in _text_of(x.node)}
+                asked = {_asked_for(x) for top in tests for x in ast.walk(top)}
+                yield asked if type(node) in (ast.If, ast.Try) else asked & made, made
 
 
 def _made_from_a_rank(node: ast.AST) -> set[str]:
-    is_so = type(node) is ast.Assign and any(map(_RANK.search, _formatted(node.value)))
-    return _stored(node) if is_so else set()
+    match node:
+        case ast.Assign(_, value) | ast.AugAssign(_, _, value):
+            words = _stored(node)
+        case ast.Call(ast.Attribute(owner, "append" | "add" | "extend" | "insert")):
+            words, value = {word_of(owner)}, node
+        case _:
+            return set()
+    return words if any(map(_RANK.search, _formatted(value))) else set()
 
 
 def _asked_for(node: ast.AST) -> str:

@@ -241,13 +241,13 @@ class Restore:
             shape = ours.shape
         self._ready.append(_Put(change, owner, kind, known, item, shape))
 
-    def refuse_new(self, unfit_in: Callable[[Any], set[str]]) -> dict[str, str]:
+    def refuse_new(self, unfit_in: Callable[[Change, Any], set[str]]) -> dict[str, str]:
         """Fails each change that brings an unfit text which its part lacks. Returns one of each."""
         found = {}
         for change, owner, kind, _, item, _ in self._ready:
-            if (unfit := unfit_in(item)) and not change.is_quiet:
+            if (unfit := unfit_in(change, item)) and not change.is_quiet:
                 now = parts_of(owner, kind, self._saved).values.get(change.key)
-                if new := unfit - unfit_in(now):
+                if new := unfit - unfit_in(change, now):
                     found[change.name] = min(new)
         self.failed.update(found)
         return found
