@@ -6,7 +6,19 @@
 
 **Cause.** A container of over 1,000 items is compared as one value, and that digest does not open a library's objects.
 
-**Why it is open.** No fix was built. Objects that are opened one by one are dear: a job of 400 steps beside a list of 900 sparse matrices took 16.4 s of CPU time, where 0.6.0 took 3.9 s. Looking each attribute up in its class only once made that 11.3 s, in two runs, against 3.6 s.
-A digest that opened them could only refuse the resume, and would do so for each large data set whose items fill a lazy cache.
+**Why it is open.** Both ways to close it cost correct programs too much. Objects that are opened one by one are dear: a job of 400 steps beside a list of 900 sparse matrices took 16.4 s of CPU time, where 0.6.0 took 3.9 s. Looking each attribute up in its class only once made that 11.3 s, in two runs, against 3.6 s.
+
+[A trial](../experiments/opened_rows.patch) let the container's digest read their attributes, apart from cached properties and private flags.
+The guess had been that this could only refuse the resume. That was wrong: the changed container is saved whole, and the test's program resumed rightly. But it was dropped for these results, each from one run in process:
+
+| A list of 1,100 objects | Today | The trial |
+| --- | --- | --- |
+| A pass changes one | Silently wrong | Right, with 107 kB in each checkpoint |
+| Nine that passes only read: headers, sorted sparse matrices, distributions, graphs, images, UUIDs, networks | Right, and nothing is saved | The same |
+| Three of sparse matrices, which `max` or `abs` sorts in place | Right, and nothing is saved | Right, but each checkpoint holds the whole data set |
+| Two whose items open a handle at their first use: `ctypes.CDLL`, and a mock reader of shards with an `mmap` | Right | **Refused** |
+
+The digest of 200,000 unchanged library objects took 1.47 to 1.68 s of CPU time, against 0.62 to 0.63 s, in three runs of each on a busy host. That of as many dicts stayed at 0.4 s.
+A small container spares a handle because it compares each attribute by itself, and one digest cannot. A fix would need a mark for each object, which was not built.
 
 **Test.** An expected failure in `tests/open/test_misjudged_data.py`.

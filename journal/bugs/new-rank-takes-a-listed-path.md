@@ -14,6 +14,6 @@ At first any text with no space was a word, and any with a slash a path. An inde
 So a text that is wholly a decimal fraction, a row of numbers, a date or a time no longer counts, nor does the slash of a ratio in a sentence. The refusal also did not say which text had caused it, and now does.
 On real processes, 4 of 20 ordinary scripts still need `--recover origin` to grow from one worker: for `"val10"`, `"stage0"`, `"out/step_0.npy"` and `"best_0.987.pt"`.
 
-**What no such rule sees** is [a text that is made from `rank + 1`](new-rank-takes-a-path-without-a-zero.md), or a rank that is a part of such a number.
+**What no such rule sees** is [a text in which the rank leaves no `0`](new-rank-takes-a-path-without-a-zero.md), or a rank that is a part of such a number.
 
 **Test.** `test_a_new_rank_does_not_write_to_the_path_that_the_first_has_listed`, and the two before it in `tests/state/test_made_texts.py`.
