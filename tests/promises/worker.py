@@ -13,6 +13,7 @@ import os
 import random
 import sys
 import time
+from operator import attrgetter
 from pathlib import Path
 
 import numpy as np
@@ -32,8 +33,7 @@ STALL_POINTS = [
 
 def is_replayed(step):
     """To name the public flag would make every rank a keeper. Earlier releases have only that."""
-    fields = vars(step)
-    return fields["_replayed" if "_replayed" in fields else "replayed"]
+    return attrgetter("_replayed" if hasattr(step, "_replayed") else "replayed")(step)
 
 
 class Program:
