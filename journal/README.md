@@ -96,6 +96,7 @@ Each file here records one design decision: the problem, the options with their 
 - [A restored worker proves itself](proofs.md)
 - [A run without faults restarts nothing, and one exact way to recover](recover-origin.md)
 - [A refused resume changes nothing](refused-resume.md)
+- [Roles, dealings and changes: a lost machine should cost only its own work](roles-and-dealings.md)
 - [Slots that move, and zones that nobody named](slots-and-zones.md)
 - [Which spare may take a lost machine's place](spare-sizes.md)
 - [The waits of the launcher, the leader and the agent](waits.md)
@@ -124,6 +125,7 @@ Each file here records one design decision: the problem, the options with their 
 
 - [Assuming that the program has looked](assuming-a-read.md)
 - [A job does not go on without data that it has named](carried-data.md)
+- [Equal data comes from a live donor](donors.md)
 - [A rank counts as a keeper before its first change](foresight.md)
 - [Keepers: a rank that carries data never begins afresh](keepers.md)
 - [The loop's end, and checkpoints by name](loop-end.md)
@@ -138,6 +140,7 @@ Each file here records one design decision: the problem, the options with their 
 ## Sharded state
 
 - [Fresh pages set the large step's time](fresh-pages.md)
+- [Rebuilding the large step](large-step.md)
 - [The large target on real machines](large-target.md)
 - [Where the pieces of sharded state lie](placement.md)
 - [What a sharded job's machine really holds](sharded-memory.md)
