@@ -32,10 +32,10 @@ Each bug has its file in [`bugs/`](bugs). [A ratchet](ratchet.md) holds the corp
 
 | Outcome | Bugs |
 | --- | --- |
-| Mended | Commits that an earlier list of hosts dropped, and most of the new form with a reused address; an edited small input; a spoilt export; a newcomer's doubt, a suspect's own review and its metrics; a lost pass that counted as replayed; a stale rank; the self-test's clean-up; a library's object by another name |
+| Mended | Commits that an earlier list of hosts dropped, and most of the new form with a reused address; an edited small input; a spoilt export; a newcomer's doubt, a suspect's own review and its metrics; a lost pass that counted as replayed; a stale rank; the self-test's clean-up; a library's object by another name; [data that began beside a follower](bugs/data-begun-beside-a-follower-is-lost.md), which was new |
 | Refused by name | `SyncBatchNorm` and guarded collectives; a forgotten optimizer; an audit that the program prevents; a fork at an unrecorded step, since a digest in each commit cost 2.5% to 7% of a step; a hidden skip of the loop; a view of objects; a shared item; a listed path |
 | Narrowed, and still wrong with no error | An expert's count that is never cleared; a guarded call; a cached path in native code; what an earlier release never saved; a path from `rank + 1`; a library's object in a container of over 1,000 items. [The known issues](../docs/known-issues.md) has each |
-| New, and open | [A follower donates a state without its carried data](donors.md#a-bug-that-the-simulator-found). It showed only in the simulator, and the donors' patch mends it. Two forms of [the reused address](bugs/reused-address-drops-commits.md) still lose commits, though a sign exists, and two more leave none |
+| New, and open | Two forms of [the reused address](bugs/reused-address-drops-commits.md) still lose commits, though a sign exists, and two more leave none |
 | Limits of the contract, stated in the manual and not fixed | Thirteen |
 
 **One stop became a limit.** A retry that gives other bits now goes on trial, as a faulty machine needs. An independent test showed the price: a step function that reads a file which appears at the crash exited 4, and now ends with that file's result and a line in the log.

@@ -306,7 +306,9 @@ class Loop:
         self._state.end_pass(self._step)
 
     def _vote_to_end(self, go: Go) -> None:
-        findings = self.self_check.findings(self.self_check.look(), gaps=go.gaps)
+        findings = self.self_check.findings(
+            go.assignment.step, self.self_check.look(), gaps=go.gaps
+        )
         broke = findings.names is not None and go.assignment.step < self._limit
         # This vote commits no step, so it always ends with the agent's next `Go`.
         with suppress(Abandoned):
@@ -416,7 +418,9 @@ class Loop:
         if go.assignment.action is Action.RUN:
             run.handed_over = self_check.handed_over
         proof = work.digests if work else None
-        findings = self_check.findings(now, proof, computed=computed, gaps=go.gaps)
+        findings = self_check.findings(
+            go.assignment.step, now, proof, computed=computed, gaps=go.gaps
+        )
         if go.self_test and would_spoil_a_file():
             findings = replace(findings, last_writer=self.rank)
         weights = self._sharded.weights.digests() if self._sharded and self.world_size > 1 else {}

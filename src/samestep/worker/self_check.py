@@ -50,8 +50,7 @@ class SelfCheck:
         self._is_new = True  # Until its first pass.
         self._made: dict[str, int] = {}  # See `Findings.preamble`.
         self._lost: dict[str, int] = {}  # See `Findings`. It is reported until a step is committed.
-        self._voted: set[str] = set()  # The data that this rank kept at its last check,
-        self._told: set[str] = set()  # and at the last that was committed.
+        self._voted: dict[str, int] = {}  # The data that it keeps, each since the check of a step.
         self.callback: object = None  # That of `job.on_metrics`.
         self.collects = False  # See `Findings`.
         self.delivered = self._delivered_at_save = 0  # The step of the callback's next row.
@@ -153,7 +152,7 @@ class SelfCheck:
             self._carried.is_read()  # This searches.
             self.collects = bool(self._carried.names)
 
-    def copy_lacks_data(self) -> bool:
+    def copy_lacks_data(self, checked_at: int) -> bool:
         """Whether a copy of this worker would lack data that the leader may not know it to need.
 
         It looks now, since the last pass may have begun that. And it compares all data in full,
@@ -161,7 +160,8 @@ class SelfCheck:
         """
         if (carried := self._carried) is None:
             return False
-        return carried.is_read(compares_all=True) or not self._told >= carried.kept.keys()
+        told = {name for name, step in self._voted.items() if step <= checked_at}
+        return carried.is_read(compares_all=True) or not told >= carried.kept.keys()
 
     @property
     def handed_over(self) -> tuple[str, ...]:
@@ -217,7 +217,7 @@ class SelfCheck:
 
     def begin_pass(self, step: Step) -> None:
         self._names, self._step, self._searched = {}, step, False
-        self._lost, self._told = {}, self._voted
+        self._lost = {}
         self._has_run = self._is_taken = False
         if self._is_new:  # From now on it may be another's witness.
             self._is_new, self._made = False, self._preamble.digests()
@@ -248,6 +248,7 @@ class SelfCheck:
 
     def findings(
         self,
+        step: int,
         now: StateDigests | None,
         work: dict[str, int] | None = None,
         *,
@@ -292,7 +293,7 @@ class SelfCheck:
                     "saves the state as the loop's pass leaves it, so call it after the update"
                 )
         kept = self._carried.kept if self._carried else {}
-        self._voted = set(kept)
+        self._voted = {name: self._voted.get(name, step) for name in kept}
         return replace(
             found,
             state=now.digests,

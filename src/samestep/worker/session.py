@@ -79,7 +79,7 @@ class Session:
         self.state: State | None = None
         self.carried_bytes: Callable[[], bytes] = bytes
         self.links: Callable[[], str] | None = None  # It is set when the loop begins.
-        self.copy_lacks_data: Callable[[], bool] = bool
+        self.copy_lacks_data: Callable[[int], bool] = lambda _: False
         self._carried_step: int | None = None  # The last for which it has sent them.
         self.waited_s = 0.0
         self.in_body = False  # It stays true if the body raises.
@@ -149,7 +149,7 @@ class Session:
 
     def give_initial_state(self) -> None:
         """The other ranks wait in `join` for it, so it cannot be left until the loop begins."""
-        self._donate(self._read_only(Donate)[0].step)
+        self._donate(self._read_only(Donate)[0])
 
     def fetch_first_state(self) -> Bytes | None:
         """The checkpoint of step 0, if a machine has it. The agent limits the wait."""
@@ -277,7 +277,7 @@ class Session:
                 assert region is not None
                 self.tell(Filled(self.state.fill(region.lend(len(data)), dict(request.lacking))))
             case Donate():
-                self._donate(request.step)
+                self._donate(request)
             case GiveDigests(step):
                 self.digests_step = step
             case GiveShare(step, share):
@@ -287,11 +287,11 @@ class Session:
             case _:
                 self.give_carried(request.step)
 
-    def _donate(self, step: int) -> None:
-        self.donated_step = step
+    def _donate(self, request: Donate) -> None:
+        self.donated_step = step = request.step
         unshifted = self.shifts.unshifted
         snapshot = self.snapshot(step) if unshifted is None else unshifted
-        is_enough = not (step and self.copy_lacks_data())
+        is_enough = not (step and self.copy_lacks_data(request.checked_at))
         self.queue(Donation(step, block_sizes(snapshot), is_enough), snapshot)
         self.flush()  # Send it now. If the job is finishing, no later message would flush it.
 

@@ -87,6 +87,7 @@ class Donate(Record, frozen=True, tag=True):
     """Asks a worker for a copy of its state, which must be that of `step`."""
 
     step: int
+    checked_at: int = 0  # The last step whose check is in the ledger, which so knows of that data.
 
 
 class GiveShare(Record, frozen=True, tag=True):

@@ -161,7 +161,8 @@ class StateTransfer:
                 donor.set_run(None)
                 self._port.workers.send(donor.local_rank, DropRun())
             donor.begin_donation(self._step)
-            self._port.workers.send(donor.local_rank, Donate(self._step))
+            request = Donate(self._step, self._directive.past.compared)
+            self._port.workers.send(donor.local_rank, request)
         elif self._downloads:
             self._download()
         else:
