@@ -54,7 +54,6 @@ a failed restart or hung pass in a pool, the wrong MTU, the turned-away pod, and
 | [A new list splits the majority](bugs/new-list-splits-the-majority.md) | Not tried. The rollback guard's note must survive a start on another list |
 | [A late write halts both runs](bugs/late-write-halts-both-runs-rest.md) | Not tried. It needs a new format for the shared history |
 | An odd machine in a replay, and a retry beside a faulty one | Mended in part |
-| A sharded job of three replays if it shrinks while rank 0 restarts | Seen in the simulator, and not traced |
 | Two launches stalled while the first host's launcher was paused | Not traced |
 | The soak's check of memory | A restarted agent warms up by more than it allows. No leak showed in 1,000 faults. The check is unchanged, so it can fail again |
 | `test_what_it_left_out_is_named_unless_it_is_a_sink` | It failed once outside CI, and is not traced |
@@ -72,6 +71,7 @@ a failed restart or hung pass in a pool, the wrong MTU, the turned-away pod, and
 They did not try a real wrong MTU, the store that ignores conditional writes, the one admission, or the limits on slow hand-overs and silent disks. Those have only their authors' tests.
 
 The first whole CI had 20 failures. Most came from the restart of each new rank 0, from the rule for a 0 in a text, or from a changed signature. Three led to fixes of the product: [a planned change that left one survivor](bugs/planned-change-leaves-one-survivor.md), the placement's balance, and the clock of a silence.
+The second showed that the first of those was incomplete for sharded jobs, and that a change to a test's program had made its ranks keepers.
 
 **Changed tests.** Those that follow a stated break were read by an independent tester. These are now narrower:
 

@@ -7,6 +7,8 @@ In the other, a shrink to two left out a rank 0 that had just been replaced. The
 
 **Fix.** It counts the workers that vote and stay, less the one that restarts. The contributors can compare without the followers.
 
+That mended only the first test, and we had not run the second. A sharded job also took the machine that was to restart for one that needs nothing, and then went on from the other alone. It now waits for that worker if only one other has a state, and otherwise goes on without it.
+
 **What is left.** An unwarned loss of rank 0 still costs two workers' states. To give that rank to a worker that has no state yet would spare one, and belongs with the machines' roles.
 
-**Tests.** The two stories of `tests/simulation/test_first_rank_stories.py` failed before the fix. The two fault tests are unchanged.
+**Tests.** The three stories of `tests/simulation/test_first_rank_stories.py` failed before the fix. The two fault tests are unchanged.

@@ -4,8 +4,10 @@ from msgspec.structs import replace
 
 from samestep.core.entries import Policy
 
+from .churn import ChurnJob
 from .departures import give_notice
 from .job import Job
+from .shards import with_pieces
 from .test_notice_stories import comes_to
 from .test_pass_stories import agent_at, leader_of
 from .test_survivor_stories import restores
@@ -51,3 +53,15 @@ def test_a_shrink_that_leaves_out_a_rank_0_that_is_still_starting():
     hold_next_worker(job, job.world.processes[first.address])
     leader_of(job).leader.request_resize(2)
     assert goes_on_with_two(job)
+
+
+def test_a_sharded_job_waits_for_the_new_rank_0_of_such_a_shrink():
+    with with_pieces(is_shared=True):
+        job = ChurnJob(World(0), [1] * 3, steps=15, start_s=2, compute_s=0.2, copies=3)
+        comes_to(job, 3)
+        job.world.run(0.2)
+        job.strike(workers=[*job.agents()[0].local_workers.values()])
+        job.world.run(1)
+        leader_of(job).leader.request_resize(2)
+        assert job.world.run(100, job.ended)
+        assert len(job.referee.history.view.machines) == 2 and restores(job) == []

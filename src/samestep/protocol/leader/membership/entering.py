@@ -23,6 +23,7 @@ from samestep.core.entries import Machine, StateSource, View
 from samestep.core.messages.agents import Heartbeat, Trust
 from samestep.core.shards.turns import in_turns
 from samestep.protocol.layout import keeps_start
+from samestep.protocol.leader.membership import first_rank
 from samestep.protocol.leader.membership.cover import Cover
 from samestep.protocol.leader.recovery.plan import Recovery
 from samestep.protocol.leader.recovery.shards import budget, shortfall
@@ -47,6 +48,8 @@ def starting(
     def is_ready(heartbeat: Heartbeat) -> bool:
         """A worker that waits in `join` may be started again if it gets another rank."""
         agent = heartbeat.machine.id
+        if first_rank.starts_again(heartbeat, machines):  # A wait costs less than a replay.
+            return first_rank.leaves_one([term.roster.heartbeats[x.id] for x in machines], machines)
         if any(heartbeat.trust):
             return agent in term.members and heartbeat.step == plan.start
         keeps = agent in was and keeps_start(term.roster.policy, was[agent], will_be[agent])
@@ -58,12 +61,15 @@ def starting(
     return behind if is_enough and not shortfall(history, rest) else ()
 
 
-def without_entered(term: Term, cover: Cover, plan: Recovery) -> Recovery:
+def without_entered(
+    term: Term, cover: Cover, machines: Sequence[Machine], plan: Recovery
+) -> Recovery:
     """A machine whose workers have had a step committed is not trusted yet, but needs nothing."""
     is_live = plan.source is StateSource.LIVE and not plan.ahead
     if not (term.history.sharding and is_live and cover.is_on(plan.start)):
         return plan
-    level = (each for each in term.member_heartbeats if each.step == plan.start and each.trust)
+    kept = (each for each in term.member_heartbeats if not first_rank.starts_again(each, machines))
+    level = (each for each in kept if each.step == plan.start and each.trust)
     entered = {each.machine.id for each in level if min(each.trust) >= Trust.UPDATE_UNTESTED}
     return plan._replace(needy=tuple(each for each in plan.needy if each not in entered))
 

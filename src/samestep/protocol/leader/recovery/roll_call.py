@@ -182,7 +182,7 @@ class RollCall:
         if starting := entering.starting(self._term, self._cover, machines, recovery):
             needy = tuple(each for each in recovery.needy if each not in starting)
             recovery, behind = recovery._replace(needy=needy), starting
-        recovery = entering.without_entered(self._term, self._cover, recovery)
+        recovery = entering.without_entered(self._term, self._cover, machines, recovery)
         view = self._view(machines, recovery, leavers, behind)
         return entering.with_few_donors(self._term, self._cover, view)
 
