@@ -1,7 +1,7 @@
 # Equal data comes from a live donor
 
 **Built, and not merged.** It is the five commits of [`experiments/donors.patch`](experiments/donors.patch), for `git am`.
-Their base is "Design roles, dealings and changes, and model their fence". No independent test has tried them.
+Their base is "Let a sharded job foresee that its new rank 0 starts again". No independent test has tried them.
 
 ## The problem
 
@@ -84,7 +84,8 @@ A wrong guess: the encoder takes each integer by itself, so one of them in the l
 
 It is in the rule of 0.6.0 too. A donor took its data for known to the leader once it had digested it and run another pass. But no check is recorded while a follower owes passes.
 So a follower gave its state to a new worker of its own machine, with no carried data, and that rank ended with a count of 10 for 15.
-A donor now counts a name only if the ledger has a check from that step on. This showed in the simulator's model of the worker alone, and has no test of its own: the scenario has since changed, and with it the seed.
+A donor now counts a name only if the ledger has a check from that step on. That fix is merged by itself, with [a test on real processes](bugs/data-begun-beside-a-follower-is-lost.md).
+The patch was then rebased onto it, and only that test and mypy have run on it since.
 
 ## Tested
 
@@ -114,10 +115,9 @@ No test is known to fail. The simulator models the worker, so the worker's gates
 ## Next, in order
 
 1. Apply the patch, and run the whole suite and the ratchet. The ledger's entries have grown, so look at the tests of their size and of stored runs. Record the planted bugs' seeds.
-2. Give the follower's bug a test on real processes, and a file in `bugs/`.
-3. An independent test: 20 new scripts through arrivals and losses, with every rank's data compared. Try aliases between common and own data, generators, `break`, and a loss after the loop.
-4. A stock Trainer script, and the rate under churn beside the tuned script. The aim is 95%.
-5. Let a donor supply data that the step function reads, if all of it is common. The new worker's proof then checks it.
-6. Cut the fixed cost, of which `find_roots` was a third, and stop digesting values that cannot have changed.
-7. Compare during a replay too, so that churn cannot restart one.
-8. Write the changelog's lines. `status` has a new field, `keepers`, and the log's line names fewer ranks.
+2. An independent test: 20 new scripts through arrivals and losses, with every rank's data compared. Try aliases between common and own data, generators, `break`, and a loss after the loop.
+3. A stock Trainer script, and the rate under churn beside the tuned script. The aim is 95%.
+4. Let a donor supply data that the step function reads, if all of it is common. The new worker's proof then checks it.
+5. Cut the fixed cost, of which `find_roots` was a third, and stop digesting values that cannot have changed.
+6. Compare during a replay too, so that churn cannot restart one.
+7. Write the changelog's lines. `status` has a new field, `keepers`, and the log's line names fewer ranks.
