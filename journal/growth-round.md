@@ -54,6 +54,7 @@ a failed restart or hung pass in a pool, the wrong MTU, the turned-away pod, and
 | [A new list splits the majority](bugs/new-list-splits-the-majority.md) | Not tried. The rollback guard's note must survive a start on another list |
 | [A late write halts both runs](bugs/late-write-halts-both-runs-rest.md) | Not tried. It needs a new format for the shared history |
 | An odd machine in a replay, and a retry beside a faulty one | Mended in part |
+| Two workers replay when the first host returns and takes rank 0 | Found late. It costs time, and no bit |
 | Two launches stalled while the first host's launcher was paused | Not traced |
 | The soak's check of memory | A restarted agent warms up by more than it allows. No leak showed in 1,000 faults. The check is unchanged, so it can fail again |
 | `test_what_it_left_out_is_named_unless_it_is_a_sink` | It failed once outside CI, and is not traced |
