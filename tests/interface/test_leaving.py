@@ -238,6 +238,16 @@ def test_plain_python_needs_no_with_to_end_a_job(shell, leave):
     )
 
 
+@slow
+def test_an_exit_in_the_loop_reads_no_iterator_that_it_has_freed(shell):
+    shell.environment["PYTHONMALLOC"] = "debug"  # It spoils freed memory at once.
+    write(
+        shell, "for step, _ in join().map_reduce(gradient):\n    update(step) == 6 and sys.exit(0)"
+    )
+    python(shell).ends_with(0)
+    assert saved(shell) == (7, 7)
+
+
 SIGNALLED = """
 asked = []
 signal.signal(signal.{name}, {handler})

@@ -114,9 +114,7 @@ class Frame(Kind):
             loops = self._loops(value)
         except CannotSave:
             return Parts(found | {LOOPS + FIXED: UNREADABLE}, skipped=skipped)
-        if self.has_left:  # A fork goes on from where the program last waited for a step.
-            loops = [loop for loop in loops if loop in self._waited[1]]
-        else:
+        if not self.has_left:
             self._waited = skipped, loops
         found[LOOPS] = tuple(loop.number for loop in loops)
         found |= {_key(loop): iterator_of(value, loop).held for loop in loops}
@@ -150,10 +148,15 @@ class Frame(Kind):
             raise CannotSave
 
     def _loops(self, frame: FrameType) -> list[OpenLoop]:
-        """Those that count something other than the job's steps."""
+        """Those that count something other than the job's steps.
+
+        A fork goes on from where the program last waited for a step, so after its loop only those
+        of that time count. An exit may have freed the others' iterators.
+        """
         return [
             loop
             for loop in open_loops(frame.f_code, frame.f_lasti)
+            if not self.has_left or loop in self._waited[1]
             if not loop.waits and self._relative.isdisjoint(loop.targets)
             if not wraps_the_loop(iterator_of(frame, loop).held)
         ]
