@@ -217,6 +217,7 @@ Each file here records one design decision: the problem, the options with their 
 - [A new user's trial](new-user-trial.md)
 - [The outside check of 0.5.0](outside-check-of-0.5.0.md)
 - [The outside check of pools and sharded state](outside-check-of-pools.md)
+- [The promises of 0.7.0, checked under faults](outside-check-of-the-growth-round.md)
 - [The code, read against the documents of Slurm, Kubernetes, s3fs and SQLite](reading-against-documents.md)
 - [Checking resumes and forks from outside](relaunches.md)
 - [The simulator, and what it found](simulator.md)

@@ -4,14 +4,14 @@ The aim is committed steps an hour, faults included. The known wrong results cam
 
 ## The goals
 
-No speed work is merged yet, so no goal of speed has moved.
+No speed work is merged yet, and the fixes have [cost some steps under churn](#what-the-fixes-cost).
 
 | Goal | Aim | Now |
 | --- | --- | --- |
 | The large target, without faults | 75 steps an hour | 30 for 0.6.0 [on busy hosts](where-the-time-goes.md), where an earlier run made 45 |
 | The wide target, without faults | Twice the limit | 3.0 times, for 0.6.0, in that same cluster |
 | The large target's bad hour; a pool of 128 under churn | 50 steps; 85% and 60% | Not run again: 18; 70% and 17% |
-| CI | 15 minutes | Missed. Its tests take about 40,000 s of CPU time, which is over 20 minutes of 32 cores |
+| CI | 15 minutes | Missed: 31 minutes, beside other work. In a busier run its tests took 42,600 s of CPU time, which is 22 minutes of 32 cores. It has not run on an idle machine |
 | The README; the manual | 800 words; 20,000 | Met; not begun |
 
 ## What is begun, and not merged
@@ -69,10 +69,16 @@ a failed restart or hung pass in a pool, the wrong MTU, the turned-away pod, and
 | The ledger and stops | 165 random launches, pools, pauses and a slow store | A bad record turned away three machines of four, and a long sound pass kept moving. Both were regressions. A reused address lost 102 commits. Two planted bugs were only "caught" by seeds that fail without them |
 | Carried data | 20 new scripts through a resume, growth, a kill, a shrink and a fork | None was wrong, and five were refused at the growth. Three regressions, and two silent losses in smaller programs |
 
-They did not try a real wrong MTU, the store that ignores conditional writes, the one admission, or the limits on slow hand-overs and silent disks. Those have only their authors' tests.
+[A check of the promises](outside-check-of-the-growth-round.md) ran 14 jobs with 131 faults. None broke, and the records do not bear on most.
+
+Of the 16 reported cases that these fixes concern, 15 held at 6c64ccf4. The one of the earlier list timed out twice in its setting-up, under load: it pauses a launcher once any coordinator listens, and killed ones were seen to listen still.
+A copy that looked once more before that wait held, and lost over 200 steps on 0.6.0.
+
+The tests did not try a real wrong MTU, the store that ignores conditional writes, the one admission, or the limits on slow hand-overs and silent disks. Those have only their authors' tests.
 
 The first whole CI had 20 failures. Most came from the restart of each new rank 0, from the rule for a 0 in a text, or from a changed signature. Three led to fixes of the product: [a planned change that left one survivor](bugs/planned-change-leaves-one-survivor.md), the placement's balance, and the clock of a silence.
 The second showed that the first of those was incomplete for sharded jobs, and that a change to a test's program had made its ranks keepers.
+The third, at 6c64ccf4, found [a crash at an exit from the loop](bugs/exit-in-the-loop-reads-a-freed-iterator.md). That fix is the only later change of the source. It has met 504 related tests, and no whole CI or independent test.
 
 **Changed tests.** Those that follow a stated break were read by an independent tester. These are now narrower:
 
@@ -91,7 +97,18 @@ Four runs each, in turn, on 32 idle cores, with every answer checked. Each figur
 | 64 MiB, `--state --refill` | 41.3, 42.0, 45.0, 45.2 | 46.3, 44.5, 44.3, 44.5 |
 | 4 KiB | 4.8, 5.1, 5.8, 4.6 | 4.9, 5.2, 5.1, 5.1 |
 
-The new medians lie within the old ranges. Single runs on a busy host show larger costs elsewhere. A logger lags by 33 steps for 3, with 24 MiB of state on three machines. 400 steps beside 900 sparse matrices take 11.3 s of CPU time for 3.6 s.
+The new medians lie within the old ranges. **Under churn the fixes cost steps.** These are steps in `churn.py --clock 15 --timeout 1.5`, in three alternating runs, with the four jobs side by side on eight cores each. All had a fixed pool's bits.
+
+| Job and seed | 17ffeaaf | e507aa8d |
+| --- | --- | --- |
+| Unsharded, 411 | 53, 51, 59 | 52, 51, 51 |
+| Unsharded, 412 | 55, 55, 54 | 49, 49, 50 |
+| Sharded, 411 | 55, 49, 57 | 50, 54, 56 |
+| Sharded, 412 | 59, 56, 60 | 54, 56, 56 |
+
+That is 8% fewer unsharded and 3% fewer sharded, though only the second row's ranges lie apart. The cause is not traced. We suspect the restart of each new rank 0, and the sharded job's handling of it was mended after these runs.
+
+Single runs on a busy host show larger costs elsewhere. A logger lags by 33 steps for 3, with 24 MiB of state on three machines. 400 steps beside 900 sparse matrices take 11.3 s of CPU time for 3.6 s.
 And the loss of rank 0 now costs two workers' states. Giving that rank to a worker that has no state yet would spare one.
 
 No GPU could be had, so nothing here has run on one.
