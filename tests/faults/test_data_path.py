@@ -551,6 +551,21 @@ def test_compression_shrinks_gradients(job, dtype, most):
     assert bytes_sent_for(job, vector) < vector.nbytes * most
 
 
+def test_compression_shrinks_bfloat16_gradients(job):
+    vector = np.random.default_rng(0).normal(size=1 << 19).astype(arithmetic.DTYPES["bfloat16"])
+    assert bytes_sent_for(job, vector) < vector.nbytes * 0.73
+
+
+def test_compression_keeps_every_bfloat16_in_either_half_of_a_word(job):
+    """Each is near its like, as in a gradient, and then among values that are far from it."""
+    draws, every = np.random.default_rng(0), np.arange(1 << 16, dtype=np.uint16)
+    alike = np.stack([every, every ^ draws.integers(1 << 8, size=1 << 16, dtype=np.uint16)], 1)
+    among = np.full((2, 1 << 16, 8), 0x3C00, np.uint16)
+    among[0, :, 0] = among[1, :, 1] = draws.permutation(every)
+    vector = np.concatenate([each.ravel() for each in (alike, alike[:, ::-1], among)])
+    assert bytes_sent_for(job, vector) < vector.nbytes * 0.8
+
+
 def test_a_pieces_sum_goes_only_to_its_holders_and_zeros_go_nowhere(job):
     specs, zeros = Specs(Sharding(1, (1 << 20,), b"\1", 2)), np.zeros(1 << 20, np.float32)
     job.enter(3, 3)

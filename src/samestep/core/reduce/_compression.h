@@ -1,8 +1,9 @@
-/* Lossless compression of 32-bit floats, at close to the speed of a copy. See journal/packing.md.
+/* Lossless compression of floats, at close to the speed of a copy. See journal/packing.md.
  *
  * Each run of 512 words is sorted into four planes of bytes. Neighbouring exponents are alike, so
  * each is sent as a distance of three bits from the largest of its group. The other planes are sent
  * whole, unless they are mostly zeros, as they are after a few bfloat16 values have been added.
+ * A run of bfloat16 is *paired*: each word has two floats, and so two planes have exponents.
  *
  * A plane is 8 rows of 64 bytes. Bit `row` of a mask's byte `column` stands for one of those bytes.
  */
@@ -36,6 +37,26 @@ INLINE void transpose(u32 *restrict out, const u32 *restrict in, const bool back
         exchange(&a, &c, 16, 0x0000FFFF), exchange(&b, &d, 16, 0x0000FFFF);
         if (!back) old = c, c = (c & ~high) | (d & high), d = (d << 1 & ~low) | (old >> 7 & low);
         out[i] = a, out[WORDS + i] = b, out[2 * WORDS + i] = c, out[3 * WORDS + i] = d;
+    }
+}
+
+/* Whether most words of the first row have like exponents in both halves. That of a zero is unlike. */
+INLINE bool is_paired(const uint8_t *restrict second, const uint8_t *restrict exponents) {
+    uint8_t alike = 0;
+    for (int i = 0; i < COLUMNS; i++) {
+        uint8_t exponent = second[i] << 1;
+        alike += (exponent != 0) & ((uint8_t)(exponent - exponents[i] + FAR) <= 2 * FAR);
+    }
+    return alike > COLUMNS / 2;
+}
+
+/* Does for the first two planes what `transpose` has done for the last two, or undoes it. */
+INLINE void move_signs(u32 *restrict first, u32 *restrict second, const bool back) {
+    const uint32_t high = 0x80808080, low = 0x01010101;
+    for (int i = 0; i < PLANE / 4; i++) {
+        uint32_t a = first[i], b = second[i];
+        first[i] = (a & ~high) | ((back ? b << 7 : b) & high);
+        second[i] = back ? (a & high) | (b >> 1 & ~high) : (b << 1 & ~low) | (a >> 7 & low);
     }
 }
 
@@ -134,8 +155,11 @@ INLINE size_t compress_runs(uint8_t *out, const char *data, size_t size) {
     for (; done + RUN <= size; done += RUN) {
         if ((size_t)(end - out) > done + RUN) return size; /* These are no floats. */
         transpose((u32 *)planes, (const u32 *)(data + done), false);
-        for (int i = 0; i < 3; i++) end = put_plane(end, planes[i]);
-        end = put_exponents(end, planes[3]);
+        bool paired = is_paired(planes[1], planes[3]);
+        *end++ = paired;
+        if (paired) move_signs((u32 *)planes[0], (u32 *)planes[1], false);
+        for (int i = 0; i < 4; i++)
+            end = i == 3 || (i == 1 && paired) ? put_exponents(end, planes[i]) : put_plane(end, planes[i]);
     }
     memcpy(end, data + done, size - done);
     return end - out + size - done;
@@ -149,8 +173,10 @@ INLINE void expand_runs(char *out, size_t size, const uint8_t *in, size_t wire_s
     for (; done + RUN <= size && in <= end; done += RUN) {
         for (int next = RUN; next < 2 * RUN; next += LINE) /* Neither is likely to be in the cache. */
             __builtin_prefetch(in + next), __builtin_prefetch(out + done + next, 1);
-        for (int i = 0; i < 3; i++) in = take_plane(planes[i], in);
-        in = take_exponents(planes[3], in);
+        bool paired = *in++;
+        for (int i = 0; i < 4; i++)
+            in = i == 3 || (i == 1 && paired) ? take_exponents(planes[i], in) : take_plane(planes[i], in);
+        if (paired) move_signs((u32 *)planes[0], (u32 *)planes[1], true);
         transpose((u32 *)(out + done), (const u32 *)planes, true);
     }
     if (in <= end) memcpy(out + done, in, size - done);
