@@ -42,6 +42,7 @@ loops = [
         ("samestep/system/_opens", []),
         ("samestep/data/_records", ["src/samestep/data/_scan.h"]),
         ("samestep/transport/_cipher", CIPHER),
+        ("samestep/worker/sharded/_planes", []),
     ]
 ]
 

@@ -23,7 +23,7 @@ THREADS = [
     *(f"--deselect={DATA_PATH}::{test}[{n}]" for test, rest in LATER_SEEDS.items() for n in rest),
 ]
 LOOPS = ["tests/core/test_arithmetic.py", "tests/core/test_scan.py", "tests/data/test_lines.py"]
-LOOPS += ["tests/faults/test_strangers.py"]
+LOOPS += ["tests/faults/test_strangers.py", "tests/worker/test_differences.py"]
 
 
 def output_of(*command, **options):

@@ -4,6 +4,7 @@ It has tensors of very uneven sizes: one that comes in windows of which most are
 bfloat16 with master weights, one that is updated whole, one that only some steps use, and one that
 none does. Its traps are those of program.py, and `building`, `trying` and `writing` in the update.
 A machine has any free worker build a piece or try its update, so those points name its first rank.
+At `applying`, some pieces have their new weights and others do not.
 """
 
 import argparse
@@ -19,6 +20,7 @@ import numpy as np
 from traps import passing
 
 import samestep
+from samestep.worker.sharded.weights import Weights
 
 parser = argparse.ArgumentParser()
 parser.add_argument("--slots", type=int, default=7)
@@ -77,6 +79,14 @@ def first(piece):
     return first_state(piece.weights)
 
 
+def write(self, piece, data, real=Weights.write):
+    real(self, piece, data)
+    if piece == len(self.pieces) // 2:
+        passing("applying", sys._getframe(1).f_locals["step"], job.rank)
+        if os.path.exists(f"{os.environ['FAULT_FOLDER']}/flip.{os.getpid()}"):
+            weights["matrix"].view(np.uint32)[0, 0] ^= 1
+
+
 def body(step):
     for part in step.parts:
         passing("computing", step.number, step.rank)
@@ -120,6 +130,7 @@ def plain_body(step):
     return sums
 
 
+Weights.write = write
 if options.plain:
     moments = {name: first_state(values) for name, values in weights.items() if values.size}
 else:

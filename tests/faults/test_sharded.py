@@ -78,6 +78,20 @@ def test_a_killed_worker_costs_no_replay(make, unbroken, point, step):
     assert job.went_back_to() == []
 
 
+@pytest.mark.parametrize("is_flipped", [False, True])
+def test_a_worker_with_half_of_the_new_weights_fetches_them_whole(make, unbroken, is_flipped):
+    job = make(Sharded, machines=3, program={"copies": 2})
+    trap = job.hold("applying", 5, 1)
+    if is_flipped:
+        (job.folder / f"flip.{trap.pid}").touch()
+        trap.release()
+    else:
+        job.kill(trap.pid)
+    assert job.result() == unbroken()
+    assert job.went_back_to() == []
+    assert ("step 5: this rank cannot take the new weights" in job.log()) == is_flipped
+
+
 @slow
 @pytest.mark.parametrize("point", ["computing", "tried", "written"])
 @pytest.mark.parametrize("balance", [None, True])

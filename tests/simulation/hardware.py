@@ -14,6 +14,8 @@ from msgspec.structs import replace
 from samestep.core.entries import Commit, Finding, Finish, Halt, Policy, Relogged, Tie
 from samestep.core.errors import TURNED_AWAY
 from samestep.core.messages.shards import NewWeights, Writing
+from samestep.core.reduce.arithmetic import checksum
+from samestep.core.shards.ends import Ends
 
 from . import job as jobs
 from . import program, shards
@@ -99,7 +101,7 @@ class Holder(shards.ShardedWorker):
 
     def hear(self, message, data):
         if isinstance(message, NewWeights):
-            self.job.referee.published[self.step, message.piece] = data.tobytes()
+            self.job.referee.published[self.step, message.piece] = Ends.of(data).result
         super().hear(message, data)
 
 
@@ -118,7 +120,7 @@ class HolderReferee(HardwareReferee, shards.ShardedReferee):
             wrong = [
                 step
                 for (step, piece), weights in self.published.items()
-                if weights != shards.weights_of(piece, self.piece_at(step + 1, piece)).tobytes()
+                if weights != checksum(shards.weights_of(piece, self.piece_at(step + 1, piece)))
             ]
         return min(wrong, default=super().first_wrong_step())
 

@@ -30,6 +30,7 @@ from samestep.core.messages.workers import Admit, Committed, Contribution, Donat
 from samestep.core.order.steps import slots_at
 from samestep.core.reduce.arithmetic import DTYPE_CODES, checksum
 from samestep.core.reduce.spec import Spec
+from samestep.core.shards.ends import HEAD, Ends
 from samestep.core.shards.specs import GROUP, NORM, NORM_CALL, UPDATE_CALL, Specs
 from samestep.protocol.member.shards import moves, sums
 
@@ -84,6 +85,13 @@ def weights_of(piece, state):
     return np.resize(state, 4 * LENGTHS[piece])
 
 
+def difference_of(piece, old, new):
+    """Between the weights of two states. Like a real one, it has a size that nobody foresees."""
+    ends = Ends(*(checksum(weights_of(piece, state)) for state in (old, new)))
+    coded = weights_of(piece, new)[: 1 + ends.result % (4 * LENGTHS[piece])]
+    return np.frombuffer(HEAD.pack(*ends) + coded.tobytes(), np.uint8).copy()
+
+
 class ShardedWorker(Worker):
     _has_gradients = False
 
@@ -112,8 +120,8 @@ class ShardedWorker(Worker):
             case Update(piece, writing):
                 self._update(piece, writing, data)
             case NewWeights(piece):
-                state = referee.piece_at(self.step + 1, piece)
-                is_right = state is None or np.array_equal(data, weights_of(piece, state))
+                old, new = (referee.piece_at(x, piece) for x in (self.step, self.step + 1))
+                is_right = new is None or np.array_equal(data, difference_of(piece, old, new))
                 require(is_right, f"{self.address} got wrong weights for piece {piece}")
                 self._new.append(piece)
             case Committed():
@@ -125,7 +133,7 @@ class ShardedWorker(Worker):
     def _update(self, piece, writing, state):
         def end():
             if writing is Writing.NOWHERE:
-                self._say(PieceDone(checksum(weights), None), weights)
+                self._say(PieceDone(checksum(weights), None), difference)
             elif writing is Writing.COPY:
                 self._say(PieceDone(checksum(weights), block_of(new)), new)
             else:
@@ -138,7 +146,7 @@ class ShardedWorker(Worker):
         require(is_sum, f"step {step}: piece {piece} got a wrong sum")
         referee.require_piece(step, piece, state, self.address)
         new = mixed(state, self._sum)
-        weights = weights_of(piece, new)
+        weights, difference = weights_of(piece, new), difference_of(piece, state, new)
         self.world.events[f"update written {writing.name}"] += 1
         if writing is not Writing.NOWHERE:
             require(step < referee.history.cursor, f"piece {piece} changed before the commit")

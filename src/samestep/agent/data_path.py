@@ -120,14 +120,15 @@ class ThreadedDataPath:
         if plan.spec.piece is not None and self.now() > self._heap_trimmed_at + _TRIM_EVERY_S:
             self._heap_trimmed_at = self.now()  # Blocks that were read or sent leave much behind.
             self._loop.run_in_executor(None, trim_heap)
-        if plan.spec.lasts and attempt != self._trimmed_in:
+        is_unique = plan.spec.is_difference
+        if is_unique and attempt != self._trimmed_in:
             self._trimmed_in = attempt  # The new weights need the room that the payloads had.
             self._loop.run_in_executor(None, trim_heap)
             self._loop.run_in_executor(None, self._pool.trim)
-        if self._pool.has(size) and not plan.spec.lasts:
+        if self._pool.has(size) and not is_unique:
             self._begin(running, attempt, plan, own, self._pool.allocate(size))
         else:  # Taking gigabytes of new memory can last longer than a heartbeat.
-            take = self._pool.allocate_for_good if plan.spec.lasts else self._pool.allocate
+            take = self._pool.allocate_for_good if is_unique else self._pool.allocate
             made = self._loop.run_in_executor(None, take, size)
             made.add_done_callback(
                 lambda _: self._begin(running, attempt, plan, own, made.result())

@@ -69,7 +69,7 @@ class Totals(Record, frozen=True):
 class PieceDone(Record, frozen=True, tag=True):
     """Answers `Build`, `Update` or `SeekFlip`. It comes with the state if that is in new memory.
 
-    If the state was written nowhere, it comes with the new weights.
+    If the state was written nowhere, it comes with the new weights' difference. See `ends`.
     """
 
     weights: int  # Their checksum.
@@ -79,7 +79,7 @@ class PieceDone(Record, frozen=True, tag=True):
 
 
 class NewWeights(Record, frozen=True, tag=True):
-    """Comes with a piece's weights once the step is committed, after the worker's last `Update`."""
+    """Comes with a piece's difference after the commit, and after the worker's last `Update`."""
 
     piece: int
 

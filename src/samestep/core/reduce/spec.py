@@ -77,8 +77,8 @@ class Spec(Record, frozen=True, cache_hash=True, dict=True):
         return self.op not in arithmetic.OPS
 
     @property
-    def lasts(self) -> bool:
-        """Whether workers keep the result's very memory, which must then never be used again."""
+    def is_difference(self) -> bool:
+        """Whether it has a piece's new weights. Its size will not come again."""
         return self.piece is not None and self.key == NEW_WEIGHTS
 
     def members_below(self, slot: int) -> int:

@@ -46,9 +46,11 @@ class Specs:
         """It goes from the piece's owner to its holders."""
         return self._of_piece(piece, "total", "broadcast", 1)
 
-    def weights(self, piece: int) -> Spec:
-        """They go from the piece's owner to every machine."""
-        return self._of_piece(piece, NEW_WEIGHTS, "broadcast", 1)
+    def difference(self, piece: int, size: int) -> Spec:
+        """It goes from the piece's owner to every machine, and only the owner knows its size."""
+        return Spec(
+            self.group, NEW_WEIGHTS, "broadcast", "uint8", (size,), False, (), 0, 1, piece=piece
+        )
 
     def squares(self, seats: int) -> Spec:
         """Each seat gives the sums of squares of the pieces that it owns, and zeros."""

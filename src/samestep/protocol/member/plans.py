@@ -74,6 +74,8 @@ class Plans:
         if spec.piece is not None and spec.members:  # There are too many of these to keep.
             sender, owner = self.layout.place_of(spec.members[0][0]), self.holders(spec.piece)[0]
             return self._plan_for_piece(spec, [owner, sender], source=1)
+        if spec.is_difference:  # Each has a size of its own.
+            return self._make_plan(spec)
         plan = self._plans.get(spec)
         if plan is None:
             if len(self._plans) == _MAX_PLANS:
@@ -91,7 +93,7 @@ class Plans:
         if spec.piece is not None and spec.piece != EVERY_PIECE:
             holders, count = self.holders(spec.piece), len(layout.seats)
             in_turn = [(holders[0] + turn) % count for turn in range(count)]
-            return self._plan_for_piece(spec, in_turn if spec.lasts else holders, source=0)
+            return self._plan_for_piece(spec, in_turn if spec.is_difference else holders, source=0)
         places = [place for place, held in enumerate(layout.slots_by_place) if spec.reaches(held)]
         spans = [spec.leaves_of(layout.slots_by_place[place]) for place in places]
         if spec.piece is not None:
@@ -140,13 +142,15 @@ class Plans:
             balanced=False,
             team=(),
             large=_is_large(spec, how, len(places)),
-            to_tell=[] if me or source or spec.lasts else machines[1:],
+            to_tell=[] if me or source else machines[1:],
             receives=me in receivers,
         )
 
 
 def _is_large(spec: Spec, how: Adding | Copying, machines: int) -> bool:
     size, inputs = how.elements * how.itemsize, 1 if spec.copies else -(-spec.leaves // machines)
+    if spec.is_difference:  # It is written once for each machine, and there are many.
+        inputs = machines
     # A payload may hold a row for each leaf.
     most = size if spec.copies else spec.leaves * max(size, how.elements * _WIDEST_PARTIAL)
     return size * (inputs + 1) >= LARGE_BYTES or most > _FRAME_BYTES

@@ -81,7 +81,8 @@ class Reduction:
     def _result(self) -> Bytes:
         """Allocated late, so that it can reuse memory that workers return as they contribute."""
         spec = self._plan.spec
-        return (self._port.allocate if spec.lasts else self._port.data.allocate)(spec.result_bytes)
+        allocate = self._port.allocate if spec.is_difference else self._port.data.allocate
+        return allocate(spec.result_bytes)
 
     def _result_of(self, route: Route) -> Bytes:
         itemsize = self._plan.combiner.itemsize

@@ -3,6 +3,8 @@
 A piece's state is a safetensors file. See `state.piece_file`.
 """
 
+import signal
+import sys
 from collections.abc import Callable, Container, Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
@@ -24,6 +26,7 @@ from samestep.core.messages.shards import (
 )
 from samestep.core.reduce.arithmetic import checksum
 from samestep.core.shards.cut import Segment
+from samestep.core.shards.ends import Ends
 from samestep.state import piece_file
 from samestep.state.flips import is_one_flip_away, totals_of
 from samestep.state.tensors import aligned_empty
@@ -31,6 +34,7 @@ from samestep.transport import memory
 from samestep.transport.memory import Bytes
 from samestep.worker.seeding import piece_seed, seed_generators
 from samestep.worker.session import Session
+from samestep.worker.sharded import differences
 from samestep.worker.sharded.weights import Weights
 
 
@@ -87,7 +91,7 @@ class Holder:
                 before, self.before_write = self.before_write, None
                 if before:
                     before()
-                self._weights.write(piece, data)
+                self._apply(self.update.step, piece, data)
 
     def size_of(self, index: int) -> int:
         """The bytes of a piece's state, once none of it is frozen."""
@@ -103,7 +107,7 @@ class Holder:
         """`frozen` tensors get no state, and others the one that is `kept` for them, if any."""
         seed_generators(piece_seed(self._seed, -1, index))
         made = []
-        for segment, piece in self._pieces(index, self._read_weights(index, _private)):
+        for segment, piece in self._pieces(index, self._read_weights(index)):
             at = segment.tensor
             state = {} if at in frozen else kept.get(at) or self._first(piece)
             made.append((self._weights.tensors[at], segment, state))
@@ -124,7 +128,7 @@ class Holder:
             state = _copy(lent, allocate)
         assert self._sum is not None
         sums, self._sum = _copy(self._sum, _private).view(self._weights.dtypes[index]), None
-        weights = self._read_weights(index, self._session.pool.allocate if is_trial else _private)
+        weights = self._read_weights(index)
         seed_generators(piece_seed(self._seed, update.step, index))
         stretches = zip(self._pieces(index, weights), piece_file.read(state), strict=True)
         for (segment, piece), stretch in stretches:
@@ -132,14 +136,37 @@ class Holder:
                 piece.sum = sums[segment.in_piece].reshape(piece.weights.shape)
                 _run(update.function, piece, stretch.arrays)
         if is_trial:
-            self._answer(PieceDone(checksum(weights), None), weights)
+            base, width = self._read_weights(index), self._weights.dtypes[index].itemsize
+            difference = differences.make(base, weights, width, memory.allocate)
+            self._answer(PieceDone(Ends.of(difference).result, None), memory.as_gift(difference))
         else:
             done = PieceDone(checksum(weights), block_of(state), totals_of(_arrays_in(state)))
             self._answer(done, None if region else state)
 
-    def _read_weights(self, index: int, allocate: Callable[[int], Bytes]) -> Bytes:
+    def _apply(self, step: int, index: int, difference: Bytes) -> None:
+        """After a failure only some pieces are new, so the program must not see its weights.
+
+        The worker then ends as if it had been killed here. A crash would count as a failure of its
+        pass, for which the whole job goes back to a checkpoint.
+        """
+        weights = self._read_weights(index)
+        try:
+            differences.apply(difference, weights, self._weights.dtypes[index].itemsize)
+        except differences.Misapplied as error:
+            why = (
+                f"step {step}: this rank cannot take the new weights of piece {index}, since "
+                f"{error}. Either its memory is faulty, or the program wrote to the weights after "
+                "the step function had returned. A new worker will fetch them whole"
+            )
+            try:
+                print(why, file=sys.stderr, flush=True)
+            finally:
+                signal.raise_signal(signal.SIGKILL)
+        self._weights.write(index, weights)
+
+    def _read_weights(self, index: int) -> Bytes:
         dtype = self._weights.dtypes[index]
-        weights = allocate(self._weights.lengths[index] * dtype.itemsize)
+        weights = _private(self._weights.lengths[index] * dtype.itemsize)
         self._weights.read(index, weights.view(dtype))
         return weights
 

@@ -1,8 +1,8 @@
 """The sharded part of one attempt: from the pieces' sums to their norm and their new weights.
 
-Before the commit an update is only tried, on a copy, and its owner publishes the weights. So an
-abort costs only a retry. The machine votes when it has all new weights, and the state and sum of
-each piece that it holds. After the commit it needs no other machine to update those.
+Before the commit an update is only tried, on a copy, and its owner publishes the weights'
+difference. So an abort costs only a retry. The machine votes when it has all differences, and the
+state and sum of each piece that it holds. After the commit it needs no other machine.
 """
 
 from collections import Counter
@@ -30,6 +30,7 @@ from samestep.core.reduce.combine import Bytes
 from samestep.core.reduce.spec import Spec
 from samestep.core.reduce.tree import Span
 from samestep.core.shards import norm
+from samestep.core.shards.ends import Ends
 from samestep.core.shards.specs import (
     EVERY_PIECE,
     GROUP,
@@ -83,7 +84,7 @@ class ShardedStep:
         self._unsquared: set[int] = set()
         self._awaited: set[Spec] = set()  # Of `NORM` and `WEIGHTS`.
         self._updated: list[int] | None = None  # The pieces that the step changes.
-        self._weights: dict[int, tuple[Bytes, int]] = {}  # Each with its checksum.
+        self._weights: dict[int, tuple[Bytes, int]] = {}  # Differences, and their results' sums.
         self._untried: list[int] = []
         self._tried: dict[int, int | None] = {}  # The weights' checksums, as they come.
 
@@ -159,9 +160,6 @@ class ShardedStep:
             self._tried = dict.fromkeys(owned + held * self.doubts)
             self._untried = list(self._tried)
             self._review_weights()
-            self._backlog.add(
-                partial(self._exchange.expect, self._specs.weights(x)) for x in pieces
-            )
 
     def reduced(self, spec: Spec, data: Bytes, checksum: int) -> None:
         assert spec.piece is not None
@@ -171,8 +169,8 @@ class ShardedStep:
             self._on_result(NORM, result, arithmetic.checksum(result))
         elif spec.members:
             self._streams[0].received(spec, data)
-        elif spec.lasts:
-            self._weights[spec.piece] = data, checksum
+        elif spec.is_difference:
+            self._weights[spec.piece] = data, Ends.of(data).result
             self._review_weights()
         else:
             self._sums[spec.piece] = data
@@ -264,7 +262,7 @@ class ShardedStep:
                 if not self._unsquared:
                     self._give_squares()
 
-        values = self._sums[piece].view(self._specs.weights(piece).result_dtype)
+        values = self._sums[piece].view(self._specs.total(piece).result_dtype)
         self._port.compute(partial(norm.sum_of_squares, values), squared)
 
     def _give_squares(self) -> None:
@@ -309,11 +307,12 @@ class ShardedStep:
     def _sought(self, done: PieceDone, _: Bytes) -> None:
         self._is_flip = done.is_flip
 
-    def _publish(self, piece: int, done: PieceDone, weights: Bytes) -> None:
+    def _publish(self, piece: int, done: PieceDone, difference: Bytes) -> None:
         if piece in self._tried:
             self._tried[piece] = done.weights
             if self._pieces.owners[piece] == self._layout.place:
-                self._exchange.contribute(self._specs.weights(piece), (0, 1), weights)
+                spec = self._specs.difference(piece, len(difference))
+                self._exchange.contribute(spec, (0, 1), difference)
 
     def _check_written(self, piece: int, owner: Machine, published: int, done: PieceDone) -> None:
         self._compare(piece, owner, published, done.weights)
