@@ -5,11 +5,13 @@ from collections import Counter
 
 import pytest
 
-from samestep.core.entries import Machine, StateSource, View
+from samestep.core.entries import Machine, Sharding, StateSource, View
 from samestep.core.reduce import tree
 from samestep.core.reduce.schedule import Router
 from samestep.core.reduce.spec import Spec
-from samestep.core.reduce.teams import Schedule, form
+from samestep.core.reduce.teams import Routing, Schedule, form
+from samestep.core.shards.placement import holders, place
+from samestep.core.shards.specs import Specs
 from samestep.protocol.layout import MachineLayout
 from samestep.protocol.leader.steps.routing import candidates
 from samestep.protocol.member.plans import Plans
@@ -117,3 +119,26 @@ def test_a_sum_whose_payload_may_outgrow_a_frame_runs_on_the_data_threads(count,
     view = View(1, machines, 0, StateSource.FRESH, None, (), (), (), "", 0)
     spec = Spec("", "key", "sum", "bfloat16", (65_000,), False, (), 0, 3 * count)
     assert Plans(MachineLayout(view, 0, 3 * count)).plan(spec).large == large
+
+
+@pytest.mark.parametrize("zones", ["a", "ab", "aaaabbbb", "abcabcabcabca", "a" * 19 + "b" * 13])
+@pytest.mark.parametrize("size", [20_001, 800_001])
+def test_a_difference_enters_each_zone_and_machine_once(zones, size):
+    machines = tuple(Machine(at, "", 1, "", zone=zone) for at, zone in enumerate(zones))
+    view = View(1, machines, 0, StateSource.FRESH, None, (), (), (), "", 0)
+    lengths = (1 << 21,) * 5
+    placement = place(dict(enumerate(machines)), 2, lengths)
+    specs = Specs(Sharding(1, lengths, bytes(len(lengths)), 2))
+    for piece, (owner, *_) in enumerate(holders(placement)):
+        received, entered = Counter(), Counter()
+        for me, machine in enumerate(machines):
+            plans = Plans(MachineLayout(view, me, len(zones)), lambda: placement)
+            plans.follow(Routing(candidates.safe(len(zones))))
+            plan = plans.plan(specs.difference(piece, size))
+            for route in plan.routes:
+                assert bool(route.subtrees) == (route.parent is None) == (me == owner)
+                for child in (plan.machines[at] for at in route.children):
+                    received[child.id] += route.stop - route.start
+                    entered[child.zone] += (route.stop - route.start) * (child.zone != machine.zone)
+        assert received == {at: size for at in range(len(zones)) if at != owner}
+        assert +entered == dict.fromkeys(set(zones) - {zones[owner]}, size)

@@ -584,6 +584,20 @@ def test_a_pieces_sum_goes_only_to_its_holders_and_zeros_go_nowhere(job):
     assert bytes_sent(job, 2) < zeros.nbytes / 100
 
 
+@pytest.mark.parametrize("team", [1, 2, 8])
+def test_a_difference_is_passed_on_to_every_machine(job, team):
+    vector = np.frombuffer(np.random.default_rng(team).bytes(700_001), np.uint8).copy()
+    spec = Specs(Sharding(1, (1 << 20,), b"\1", 2)).difference(0, len(vector))
+    spent = []
+    job.enter(MACHINES, MACHINES)
+    job.routing = teams.Routing(teams.Schedule(team))
+    job.start(0, spec, {(0, 1): vector}, partial(spent.append, True))
+    for place in range(1, MACHINES):
+        job.start(place, spec, {})
+    check(job, MACHINES, vector)
+    job.until(lambda: spent)
+
+
 def test_noise_is_sent_as_it_is(job):
     vector = np.frombuffer(np.random.default_rng(0).bytes(1 << 20), np.uint8).copy()
     assert bytes_sent_for(job, vector) < vector.nbytes * 1.01

@@ -44,10 +44,15 @@ _Role = tuple[int | None, tuple[int, ...], tuple[tuple[int, Spans], ...], Spans]
 
 
 class Router:
-    """Finds machine `me`'s routes. `spans` has each machine's leaves, possibly none."""
+    """Finds machine `me`'s routes. `spans` has each machine's leaves, possibly none.
 
-    def __init__(self, everyone: Team, spans: Sequence[Spans], leaves: int, me: int) -> None:
-        self._spans, self._leaves, self._me = spans, leaves, me
+    A `root` heads all its teams. So if it has the only leaf, that enters each other team once.
+    """
+
+    def __init__(
+        self, everyone: Team, spans: Sequence[Spans], leaves: int, me: int, root: int | None = None
+    ) -> None:
+        self._spans, self._leaves, self._me, self._root = spans, leaves, me, root
         self._smallest = list(everyone.smallest())
         self._largest = max(len(team.members) for team in self._smallest)
         self._mine = [everyone]  # The teams that this machine is in, the smallest first.
@@ -104,6 +109,8 @@ class Router:
 
     def _head(self, team: Team, cell: int, turn: int) -> int:
         """A team's parts take turns to give it a head. Each digit of `turn` serves one level."""
+        if self._root is not None and self._root in team.members:
+            return self._root
         while team.parts:
             turn, part = divmod(turn, len(team.parts))
             team = team.parts[part]

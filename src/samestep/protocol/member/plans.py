@@ -90,29 +90,31 @@ class Plans:
 
     def _make_plan(self, spec: Spec) -> Plan:
         layout = self.layout
-        if spec.piece is not None and spec.piece != EVERY_PIECE:
-            holders, count = self.holders(spec.piece), len(layout.seats)
-            in_turn = [(holders[0] + turn) % count for turn in range(count)]
-            return self._plan_for_piece(spec, in_turn if spec.is_difference else holders, source=0)
+        if spec.piece is not None and spec.piece != EVERY_PIECE and not spec.is_difference:
+            return self._plan_for_piece(spec, self.holders(spec.piece), source=0)
         places = [place for place, held in enumerate(layout.slots_by_place) if spec.reaches(held)]
         spans = [spec.leaves_of(layout.slots_by_place[place]) for place in places]
-        if spec.piece is not None:
+        root, salt = None, digest_of(spec.name)
+        if spec.piece is not None and spec.is_difference:
+            root, salt = self.holders(spec.piece)[0], digest_of(spec)
+            spans = [((0, 1),) if place == root else () for place in places]
+        elif spec.piece is not None:
             placement = self._placement()
             assert placement is not None
             leaves = {place: ((seat, seat + 1),) for seat, place in enumerate(placement.seats)}
             spans = [leaves.get(place, ()) for place in places]
         me, how = places.index(layout.place), combiner(spec)
-        salt = digest_of(spec.name)
         machines = [layout.view.machines[place] for place in places]
         everyone, seats = len(places) == len(layout.seats), tuple(layout.seats[x] for x in places)
         routes, balanced = [], False
         for rule, elements in _parts(Routing() if _is_tiny(spec) else self._routing, how.elements):
-            router = schedule.Router(teams.form(rule, layout.zones, seats), spans, spec.leaves, me)
+            team = teams.form(rule, layout.zones, seats)
+            router = schedule.Router(team, spans, spec.leaves, me, root)
             by_shares = everyone and router.gives_all_a_slice(len(elements) * how.itemsize)
             given = self._routing.shares
             shares = bytes(given[seat] for seat in seats) if by_shares and given else b""
             routes += router.routes(elements, how.itemsize, salt, shares)
-            balanced |= by_shares
+            balanced |= by_shares and root is None
         return Plan(
             spec=spec,
             machines=machines,
