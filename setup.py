@@ -39,6 +39,7 @@ loops = [
     for name, headers in [
         ("samestep/core/order/_permute", []),
         ("samestep/system/_forks", []),
+        ("samestep/system/_kept", []),
         ("samestep/system/_opens", []),
         ("samestep/data/_records", ["src/samestep/data/_scan.h"]),
         ("samestep/transport/_cipher", CIPHER),

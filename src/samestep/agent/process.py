@@ -19,7 +19,7 @@ from importlib.resources import files
 from samestep.agent.output import Relay
 from samestep.device import visible
 from samestep.storage import sources
-from samestep.system import opens
+from samestep.system import preloads
 from samestep.system.linux import adopt_orphans, pidfd_open, tie_group
 from samestep.system.log_files import LogFiles
 from samestep.system.pools import with_threads
@@ -106,7 +106,7 @@ class Template(Process):
             **visible.DEFAULTS,
             **with_threads(os.environ, threads),
             sources.VARIABLE: str(source_log),
-            opens.VARIABLE: opens.preloaded(),
+            preloads.VARIABLE: preloads.preloaded(),
         }
         stdin, stdout, stderr = self._streams
         self._child = subprocess.Popen(

@@ -93,13 +93,6 @@ def _checked(result: int) -> int:
     return result
 
 
-def pad_heap(size: int) -> None:
-    """Has `malloc` keep so many spare bytes. It maps fresh pages only for what does not fit."""
-    top_pad = -2
-    with suppress(AttributeError):
-        _libc.mallopt(top_pad, size)
-
-
 def trim_heap() -> None:
     """Gives the kernel the freed memory that `malloc` has kept."""
     with suppress(AttributeError):  # Only glibc keeps it, and has this function.

@@ -1,29 +1,15 @@
 """Hears which files native code opens, since Python's audit hooks hear only Python.
 
-The agent preloads `_opens.c` into its workers. This module imports only the standard library.
+The agent preloads `_opens.c` into its workers. See `preloads`.
 """
 
 import ctypes
 import os
 from functools import cache
-from importlib.util import find_spec
 
-VARIABLE = "LD_PRELOAD"
+from samestep.system.preloads import path_of
+
 _AT_FDCWD = -100
-
-
-@cache
-def preloaded() -> str:
-    """The variable's value for a worker. The user's libraries come first, as sanitizers must."""
-    if {" ", ":"} & set(path := _path()):  # The loader would cut it there.
-        path = f"/proc/{os.getpid()}/fd/{os.open(path, os.O_RDONLY)}"
-    return ":".join(filter(None, (os.environ.get(VARIABLE), path)))
-
-
-def hide_from_children() -> None:
-    """Undoes `preloaded` in a worker's environment."""
-    if users := os.environ.pop(VARIABLE, "").rpartition(":")[0]:
-        os.environ[VARIABLE] = users
 
 
 def listen(*, read_log: int, write_log: int) -> None:
@@ -46,12 +32,6 @@ def identity(path: str) -> int:
 
 @cache
 def _library() -> ctypes.CDLL:
-    library = ctypes.CDLL(_path())
+    library = ctypes.CDLL(path_of("_opens"))
     library.samestep_identity.restype = ctypes.c_uint64
     return library
-
-
-def _path() -> str:
-    spec = find_spec("samestep.system._opens")
-    assert spec is not None and spec.origin is not None, "samestep's C modules are not built"
-    return spec.origin

@@ -17,7 +17,7 @@ from torch.optim import Optimizer
 from samestep.core.errors import UsageError
 from samestep.core.shards.cut import LONGEST
 from samestep.state.state import State
-from samestep.system.linux import pad_heap
+from samestep.system.kept import kept_pages
 from samestep.torch.buckets import Reentry, two_gradients
 from samestep.torch.outcome import PendingUpdate
 from samestep.torch.sharded import absent, parameters
@@ -28,7 +28,7 @@ from samestep.torch.shared.clipping import norm_of
 from samestep.worker.sharded.sharded import Link, Sharded
 from samestep.worker.step import Part, Step
 
-_SPARE_HEAP_BYTES = 192 << 20  # For the gradients of a few layers. See journal/fresh-pages.md.
+_LAYERS_BYTES = 192 << 20  # For the gradients of a few layers. See journal/large-step.md.
 
 
 class ShardedOptimizer:
@@ -57,6 +57,7 @@ class ShardedOptimizer:
         if not names:
             raise UsageError("with shard=True, the optimizer must have parameters of the model")
         self._update = update = PieceUpdate(optimizer, names)
+        self._largest = max(each.nbytes for each in names)
         self._forms, self._axes = list(map(_form, names)), first.axes()
         self.sharded = Sharded(
             first,
@@ -93,8 +94,7 @@ class ShardedOptimizer:
             if not reentry.must_wait():
                 take(parameter)
 
-        pad_heap(_SPARE_HEAP_BYTES)
-        with Courier() as courier, ExitStack() as hooks:
+        with kept_pages(self._largest + _LAYERS_BYTES), Courier() as courier, ExitStack() as hooks:
             for each in self.names:
                 if each.requires_grad:
                     register: Any = each.register_post_accumulate_grad_hook

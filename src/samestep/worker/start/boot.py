@@ -17,7 +17,7 @@ import sys
 import time
 
 from samestep.storage import former_files, sources
-from samestep.system import given_key, opens
+from samestep.system import given_key, preloads
 from samestep.system.collector import lasting
 from samestep.system.linux import die_with
 from samestep.system.pools import overcommit
@@ -44,7 +44,7 @@ def main() -> None:
         _run_template(program, int(agent), log)
     del os.environ[sources.VARIABLE]  # A process that the program starts is not part of this job.
     given_key.take()  # Before the program can see it.
-    opens.hide_from_children()
+    preloads.hide_from_children()
     program.link = int(os.environ["SAMESTEP_AGENT_FD"])
     program.former_files = os.environ.pop(former_files.VARIABLE, "")
     os.set_inheritable(log, False)
