@@ -63,11 +63,14 @@ def test_an_error_of_the_work_reaches_the_slot():
         courier.carry(lambda: 1 / 0, 1 << 20)
 
 
-def test_the_backward_pass_goes_on_only_while_little_is_waiting():
+def test_the_backward_pass_goes_on_only_while_little_is_waiting_beside_the_largest():
     may_end, ended = threading.Event(), []
     with Courier() as courier:
         courier.carry(lambda: ended.append(may_end.wait()), 1 << 20)
+        courier.carry(lambda: ended.append("large"), 1 << 30)
+        courier.carry(lambda: ended.append("layer"), 90 << 20)
         assert not ended
         may_end.set()
-        courier.carry(lambda: ended.append("large"), 1 << 30)
-        assert ended == [True, "large"]
+        courier.carry(lambda: ended.append("second"), 1 << 30)
+        assert ended[:2] == [True, "large"]
+    assert ended == [True, "large", "layer", "second"]

@@ -6,7 +6,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Self
 
 LEAST_BYTES = 1 << 20  # Less is copied sooner than a thread wakes.
-_MOST_BYTES = 96 << 20  # Of gradients that outlive their turn in the backward pass.
+_MOST_BYTES = 96 << 20  # Of gradients that outlive their turn, beside the largest of them.
 
 
 class Courier:
@@ -20,13 +20,10 @@ class Courier:
     def carry(self, work: Callable[[], None], size: int) -> None:
         """`work` keeps `size` bytes alive, which nothing may write to meanwhile."""
         self._pending.append((self._thread.submit(work), size))
-        self._wait(_MOST_BYTES)
+        while sum(sizes := [size for _, size in self._pending]) - max(sizes) > _MOST_BYTES:
+            self._pending.popleft()[0].result()
 
     def __exit__(self, kind: object, *_: object) -> None:
         self._thread.shutdown(cancel_futures=kind is not None)
-        if kind is None:
-            self._wait(0)
-
-    def _wait(self, most: int) -> None:
-        while sum(size for _, size in self._pending) > most:
-            self._pending.popleft()[0].result()
+        for future, _size in self._pending if kind is None else ():
+            future.result()
