@@ -278,7 +278,7 @@ class Referee:
         following = agent.member.context.attempt.layout.following
         if following and vote.step > self.history.origin and not vote.findings.layers:
             self._world.events["vote without a pass, beside a follower"] += 1
-            unheld = set(following).difference(agent.member.context.directive.held_back)
+            unheld = set(following).difference(agent.member.context.directive.entering)
             require(not unheld, f"{agent.address} supplies a step, and missed its pass")
             self._passless.update(dict.fromkeys(following, vote.step))
             for follower in self._job.agents():

@@ -25,6 +25,7 @@ from samestep.core.past import Past
 from samestep.core.reduce.spec import Name, Spec
 from samestep.core.reduce.teams import Learned, Routing
 from samestep.core.reduce.tree import Spans
+from samestep.core.roles import Role
 
 
 class Action(IntEnum):
@@ -91,9 +92,7 @@ class Directive(Record, frozen=True, tag=True):
     reading: Reading = Reading()  # For new workers.
     written: tuple[str, ...] = ()  # All that the ledger has. See `Commit`.
     past: Past = Past()  # For new workers.
-    held_back: tuple[
-        int, ...
-    ] = ()  # Machines of the view's `behind` that may not take a state yet.
+    entering: dict[int, Role] = field(default_factory=dict)  # The members that are held back.
     may_save: bool = False  # A replay may have to write this step's checkpoint again.
     plan: SavePlan = SavePlan()  # For `save`.
     step_s: float = 0.0  # See `Go`.

@@ -26,9 +26,11 @@ from collections.abc import Collection, Sequence
 
 from samestep.core.entries import Machine, Policy, Recover, StateSource, View
 from samestep.core.messages.agents import Heartbeat, Trust
+from samestep.core.roles import Role
 from samestep.protocol.history import History
 from samestep.protocol.layout import contributors
 from samestep.protocol.leader.membership.laggards import Laggards
+from samestep.protocol.leader.membership.roles import Move, Roles
 from samestep.protocol.leader.membership.roster import Roster
 from samestep.protocol.leader.recovery.carried import is_needed_by_all
 from samestep.protocol.leader.steps.lateness import Lateness
@@ -57,15 +59,13 @@ def may_cover(history: History, policy: Policy) -> bool:
 
 class Cover:
     def __init__(self, history: History, roster: Roster) -> None:
-        self.following: tuple[int, ...] = ()  # Agents' ids.
-        self.held_back: tuple[int, ...] = ()
+        self.roles = Roles()
         self.keep_from = self.all_keep_from = 0
         self.needs_parts = False  # See `Following`.
         self.lateness = Lateness(history)
         self._history, self._roster = history, roster
         self._needs_all_at: int | None = None
         self._recalls_at: int | None = None
-        self._stateless: set[int] = set()  # Those held back that are known to have no state.
         self._laggards = Laggards()
         self._late_at: dict[int, int] = {}  # The step at which each was lately found late.
         # A step, and how often each set of machines was late there.
@@ -81,22 +81,21 @@ class Cover:
         self._needy_prove_at = step + (step + 1 == self._history.cursor)
         self._known_from: dict[int, tuple[int, int]] = {}  # See `proved`.
         stay = [each.id for each in view.machines if each.id in self.following]
-        self.following, self.held_back = (), view.behind
-        self._stateless &= set(view.behind)
-        self._joined: set[int] = set()  # Those that are let go when the step has ended.
+        self.roles.enter_view(view)
         self.keep_from = min(self.keep_from, step - 1) if view.behind else step - 1
         self.all_keep_from = self.keep_from
         # A machine that gets a live state has missed a pass, so followers could not compare theirs.
         if needs_all or (view.needy and view.source is StateSource.LIVE and not view.shards):
             self.need_all(step)
         if view.shards:
-            self.following, self._stateless = view.behind, set(view.behind)
+            for agent in view.behind:
+                self.roles.cover(agent)
         elif self.is_on(step) and self.recalls(step):
             self._relieve(sorted(self._stateless))
         elif self.is_on(step):
             self._relieve([*view.behind, *stay, *self._short_of_workers()])
             if not set(view.behind) <= set(self.following):
-                self.following = ()
+                self.roles.recall(self.following)
                 self.need_all(step)
         if any(
             x.follower.followed or x.machine.id in view.behind
@@ -106,18 +105,24 @@ class Cover:
 
     def hear(self, heartbeat: Heartbeat) -> bool:
         """Takes a heartbeat of this view. Returns whether its machine waits to be let go."""
-        agent = heartbeat.machine.id
-        if agent not in self.held_back or self._view.shards:
+        agent, roles = heartbeat.machine.id, self.roles
+        if (role := roles.of(agent)) is None or not role.is_held_back or self._view.shards:
             return False
         if not (any(heartbeat.trust) or heartbeat.trouble or heartbeat.loop.rewind):
             if not heartbeat.activity.joining:
-                self._stateless.add(agent)
+                if role is Role.UNHEARD:
+                    roles.move(agent, Move.STARTS)
                 return False
             if agent in self.following and self.recalls(self._history.cursor):
-                self._joined.add(agent)
+                if role is not Role.READY:
+                    roles.move(agent, Move.WAITS)
                 return False
-        self._let_go({agent})
+        roles.let_go(agent)
         return not any(heartbeat.trust)
+
+    @property
+    def following(self) -> tuple[int, ...]:
+        return self.roles.covered
 
     @property
     def is_allowed(self) -> bool:
@@ -168,18 +173,19 @@ class Cover:
             self._needs_all_at = step if needs_all else self._needs_all_at
             return
         self._judge_guesses(step)
-        self._let_go(self._joined)
+        for agent in self.roles.having(Role.READY):
+            self.roles.let_go(agent)
         before, awaited = self.following, not self._keep_results(step, result_bytes)
         if needs_all or awaited or not self._laggards.awaited.keys().isdisjoint(before):
             self.need_all(step)
         if self.is_on(step) and recall:
             self._recalls_at = step
-            self.following = tuple(each for each in before if each in self._stateless)
+            self.roles.recall(set(before) - self._stateless)
         elif self.is_on(step):
-            self.following = tuple(each for each in before if not self._caught_up(each, step))
+            self.roles.recall(each for each in before if self._caught_up(each, step))
             self._relieve(self._short_of_workers())
         else:
-            self.following = ()
+            self.roles.recall(before)
         if set(before) - set(self.following):
             self._check_until = step + 1
         if before != self.following:
@@ -276,15 +282,14 @@ class Cover:
         self._late_at = {} if wrong else recent
         self.lateness.step_passed(guessed_wrong=wrong)
 
-    def _let_go(self, agents: set[int]) -> None:
-        self._stateless -= agents
-        self.held_back = tuple(each for each in self.held_back if each not in agents)
-        self._joined = self._joined - agents
+    @property
+    def _stateless(self) -> set[int]:
+        return self.roles.having(Role.STARTING, Role.READY)
 
     def _relieve(self, agents: Sequence[int]) -> None:
         for agent in agents:
             if agent not in self.following and self.may_lose([agent]):
-                self.following = (*self.following, agent)
+                self.roles.cover(agent)
 
     def _short_of_workers(self) -> list[int]:
         if self._view.source is not StateSource.LIVE:

@@ -21,6 +21,7 @@ from msgspec.structs import replace
 
 from samestep.core.entries import Machine, StateSource, View
 from samestep.core.messages.agents import Heartbeat, Trust
+from samestep.core.roles import Role
 from samestep.core.shards.turns import in_turns
 from samestep.protocol.layout import keeps_start
 from samestep.protocol.leader.membership import first_rank
@@ -107,9 +108,10 @@ def best_witness(term: Term, view: View, dealt: Sequence[int]) -> int | None:
     return next(machine.id for machine, spans in turns if spans and not spans[0][0])
 
 
-def is_due(term: Term, view: View) -> bool:
+def is_due(term: Term, cover: Cover, view: View) -> bool:
     """Whether a machine that is behind waits in `join`."""
-    heard = map(term.roster.heartbeats.get, view.behind if view.shards else ())
+    starting = cover.roles.having(Role.STARTING) if view.shards else ()
+    heard = map(term.roster.heartbeats.get, starting)
     return any(each and each.view == view.number and each.activity.joining for each in heard)
 
 
@@ -117,11 +119,12 @@ def counts(term: Term, cover: Cover, view: View, step: int) -> tuple[int, ...] |
     """Each place's slots, by its workers that have the state. None if all have."""
     if not _deals(cover, view, step):
         return None
-    idle = {*view.needy, *_resting(term, cover, view)} if step == view.start else ()
+    idle = cover.roles.having(Role.STARTING, Role.LOADING)
+    idle.update(_resting(term, cover, view) if step == view.start else ())
     able = []
     for machine in view.machines:
         heartbeat = term.roster.heartbeats.get(machine.id)
-        if machine.id in view.behind or machine.id in idle:
+        if machine.id in idle:
             able.append(0)
         elif heartbeat is None:
             able.append(machine.workers)

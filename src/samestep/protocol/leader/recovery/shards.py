@@ -9,12 +9,14 @@ from samestep.core.entries import Machine, Sharding, Shards, StateSource, Stock,
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Heartbeat
 from samestep.core.order.steps import slots_at
+from samestep.core.roles import Role
 from samestep.core.shards import room
 from samestep.core.shards.budget import Budget, Load, Sizes
 from samestep.core.shards.placement import holders, place
 from samestep.protocol.halt import MustHalt, other_cut
 from samestep.protocol.history import History
 from samestep.protocol.layout import contributors, possible_holders
+from samestep.protocol.leader.membership.roles import Roles
 
 
 def are_whole(history: History, step: int, heartbeats: Mapping[int, Heartbeat]) -> bool:
@@ -71,15 +73,14 @@ def require_cut(history: History, sharding: Sharding | None) -> None:
         raise other_cut(had_one=job is not None)
 
 
-def should_move(history: History, view: View) -> bool:
+def should_move(history: History, view: View, roles: Roles) -> bool:
     """Whether a machine that could hold pieces has none, or the program wants other `copies`."""
     if history.sharding is None or history.cursor <= view.ahead:
         return False
     if view.needy and view.source is StateSource.LIVE and history.cursor < view.start + 2:
         return False  # A new worker is trusted after two steps. Until then it would be needy again.
     has_changed = view.shards and view.shards.placement.copies != history.sharding.copies
-    seats = view.shards.placement.seats if view.shards else possible_holders(view)
-    return bool(has_changed) or len(seats) + len(view.behind) < len(view.machines)
+    return bool(has_changed or roles.having(Role.VOTING))
 
 
 def shortfall(history: History, machines: Sequence[Machine]) -> str:

@@ -126,7 +126,9 @@ class Running:
                 self._other_retry = self._other_retry or message.failure
             self._has_lost_keeper |= self._loses_keeper(message)
             if self._cover.hear(message):
-                self._term.tell_all(replace(self._term.directive, held_back=self._cover.held_back))
+                self._term.tell_all(
+                    replace(self._term.directive, entering=self._cover.roles.entering)
+                )
             if message.start is not None:
                 self._agreement.hear(message.machine, message.start)
         if vote is not None:
@@ -247,6 +249,7 @@ class Running:
         """
         term, cover, step = self._term, self._cover, self._term.directive.step + 1
         self._learn_from_step()
+        cover.roles.step_passed(is_sharded=term.history.sharding is not None)
         term.unbegun = step if step > self._view.ahead else None
         if work := self._tally.findings.work:
             for agent in self._unproven_followers():
@@ -396,12 +399,13 @@ class Running:
                 return self._departure()
         if self._resizing and (step == term.history.cursor or self._grows_in_replay):
             return EndOfView(f"resizing to {term.wanted_machines} machines", resize=True)
-        if step == term.history.cursor and shards.should_move(term.history, self._view):
+        is_new = step == term.history.cursor
+        if is_new and shards.should_move(term.history, self._view, self._cover.roles):
             return EndOfView("to place the sharded state anew", planned=True)
         if self._view.shards and self._view.behind and self._needs_all(step):
             self._cover.need_all(step)
             return EndOfView("the step needs every rank", planned=True)
-        if entering.is_due(term, self._view):
+        if entering.is_due(term, self._cover, self._view):
             return EndOfView("new workers have called `join`", planned=True)
         for follower in map(term.members.__getitem__, self._cover.following):
             if term.roster.lost(follower):
@@ -593,7 +597,7 @@ class Running:
             all_try=history.suspects.doubts_holder,
             written=history.written,
             reading=history.reading,
-            held_back=cover.held_back,
+            entering=cover.roles.entering,
             voids=history.audits.voids,
             audit=self._audits.order(step, is_busy=is_busy) if action is Action.RUN else None,
             may_save=policy.keeps(step)

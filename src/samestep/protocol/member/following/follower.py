@@ -52,7 +52,7 @@ class Follower:
     def restore(self) -> int | None:
         """Gives the workers a state once all have called `join`. Returns its step, if it has."""
         context, workers = self._context, self._context.local_workers.all
-        may = context.directive.admit and context.me.id not in context.directive.held_back
+        may = context.directive.admit and context.me.id not in context.directive.entering
         if not may or not context.local_workers.joining:
             self.fetcher.expect_state()
             return None
