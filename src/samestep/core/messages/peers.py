@@ -63,9 +63,10 @@ class SubtreeWanted(Record, frozen=True, tag=True):
 
 
 class Withholding(Record, frozen=True, tag=True):
-    """Whether a worker of that machine waits with gradients still to give.
+    """Whether a worker waits with gradients still to give.
 
-    A machine first says so once its workers have the state.
+    It is about the machines from `place` down, or about all if it comes down the voting teams.
+    See `protocol.member.shards.withholding`.
     """
 
     view: int

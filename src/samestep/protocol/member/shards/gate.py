@@ -15,6 +15,7 @@ from samestep.core.shards.budget import Sizes
 from samestep.protocol.layout import MachineLayout
 from samestep.protocol.member.local_workers import LocalWorkers
 from samestep.protocol.member.shards.sums import Sums
+from samestep.protocol.member.shards.withholding import Withholders
 from samestep.protocol.member.worker import Worker
 from samestep.protocol.ports import MemberPort
 
@@ -29,31 +30,30 @@ class Gate:
         sharding: Sharding,
         room: int,
     ) -> None:
-        self._port, self._local_workers, self._layout = port, local_workers, layout
-        self._attempt, self._room = (layout.view.number, step), room
+
+        def send(place: int, changes: int) -> None:
+            message = Withholding(layout.view.number, step, layout.place, changes)
+            port.network.to_peer(layout.view.machines[place], message)
+
+        self._port, self._local_workers, self._room = port, local_workers, room
         self._pieces, self._weights = len(sharding.lengths), Sizes.of(sharding).leaf
-        self._changes: dict[int, int] = {}  # By place. See `Withholding`.
+        self._withholders = Withholders(layout.place, len(layout.view.machines), send)
 
     @property
     def all_have_state(self) -> bool:
-        return len(self._changes.keys() | {self._layout.place}) == len(self._layout.view.machines)
+        return self._withholders.all_have_state
 
     def hear(self, message: Withholding) -> None:
-        self._changes[message.place] = max(self._changes.get(message.place, 0), message.changes)
+        self._withholders.hear(message.place, message.changes)
 
     def review(self, sums: Sums, *, has_copy: bool) -> None:
         """Call when a worker begins or ends a wait, and when memory has been freed.
 
         `has_copy` says that the machine holds the weights a second time, until `all_have_state`.
         """
-        workers, me = self._local_workers.voters, self._layout.place
-        changes = self._changes.get(me, 0)
-        changes += any(map(self._withholds, workers)) != changes % 2
-        if changes != self._changes.get(me) and all(x.step is not None for x in workers):
-            self._changes[me] = changes
-            for place, machine in enumerate(self._layout.view.machines):
-                if place != me:
-                    self._port.network.to_peer(machine, Withholding(*self._attempt, me, changes))
+        workers = self._local_workers.voters
+        if all(worker.step is not None for worker in workers):
+            self._withholders.note_own(withholds=any(map(self._withholds, workers)))
         runs = {worker.local_rank: worker.run for worker in workers if worker.run}
         asking = ((run.asks.slot, at, run.asks) for at, run in runs.items() if run.asks)
         for slot, local_rank, asks in sorted(asking):
@@ -65,7 +65,7 @@ class Gate:
             if (
                 spare >= 0
                 or not sums.has_unsent_below(slot)
-                or any(each % 2 for each in self._changes.values())
+                or self._withholders.are_any
                 or (run.claiming and unclaimed and unclaimed[0][0] < slot)
             ):
                 run.asks, run.needs = None, asks.needs
