@@ -1,6 +1,6 @@
 """What a leader keeps for its whole term, and how it tells the agents what to do."""
 
-from collections.abc import Sequence
+from collections.abc import Hashable, Sequence
 from enum import Enum, auto
 from typing import NamedTuple
 
@@ -44,6 +44,14 @@ class Solos(NamedTuple):
         """The machines that are to compute it next."""
         both = self.view.machines
         return both[len(self.mismatches) :][:1] or (() if any(self.mismatches) else both)
+
+
+class _Choice(NamedTuple):
+    """See `Term.prepare_next_view`."""
+
+    asked: Hashable
+    at: float
+    spares: list[int] | None
 
 
 class Term:
@@ -91,6 +99,7 @@ class Term:
         view = None if self.history.halt else self.history.view
         self.members = {machine.id: machine for machine in view.machines} if view else {}
         self.released: set[int] = set()  # Those that have left with notice in this view.
+        self._choice: _Choice | None = None
         self.pace.enter_view(view)
         self.checkpoint_schedule.forget_all_but(self.roster.heartbeats)
 
@@ -125,7 +134,24 @@ class Term:
         self.roster.fixed_slots = bool(start and start.settings.slots)
 
     def prepare_next_view(self, *, resize: bool) -> bool:
-        """Invites the spares that a view made now would have. Returns whether they are ready."""
+        """Invites the spares that a view made now would have. Returns whether they are ready.
+
+        It chooses again on news, and at each heartbeat. A roll call makes a choice of its own, so
+        one that is out of date can only cost time.
+        """
+        roster, now, last = self.roster, self.port.now(), self._choice
+        asked = resize, self.wanted_machines, roster.news
+        if last is None or last.asked != asked or now - last.at >= roster.policy.heartbeat_s:
+            last = self._choice = _Choice(asked, now, self._invite(resize=resize))
+        if last.spares is None:
+            return False
+        if not roster.policy.pool:
+            return self.invitations.are_ready(roster.heartbeats, roster.policy)
+        new = [roster.heartbeats[agent].activity.joining for agent in last.spares]
+        return all(new) or (resize and any(new))  # The others come in when they are ready.
+
+    def _invite(self, *, resize: bool) -> list[int] | None:
+        """Returns the spares that the next view would have, or None if there can be no view."""
         members, roster = tuple(self.members.values()), self.roster
         machines = roster.choose_machines(
             members, self.wanted_machines, resize=resize, invites=True
@@ -134,7 +160,7 @@ class Term:
             if resize and self.wanted_machines < len(members) and machines != self._refusal:
                 self._refusal = machines
                 self.port.warn(f"the job keeps its size. To shrink it would need {machines}")
-            return False
+            return None
         before = self.invitations.open
         invited = machines
         if roster.policy.pool and not resize:  # Those that it grows by are starting too.
@@ -145,10 +171,7 @@ class Term:
         self.invitations.invite(invited, self.members, self.port.now())
         for agent, _ in self.invitations.open.items() - before.items():
             self.reply(roster.heartbeats[agent], None)
-        if not roster.policy.pool:
-            return self.invitations.are_ready(roster.heartbeats, roster.policy)
-        new = [roster.heartbeats[x.id].activity.joining for x in machines if x not in members]
-        return all(new) or (resize and any(new))  # The others come in when they are ready.
+        return [machine.id for machine in machines if machine.id not in self.members]
 
     def note_sharing_fails(self) -> None:
         if self.sharing is not Sharing.FAILS:

@@ -77,7 +77,8 @@ def without_entered(
 
 def with_few_donors(term: Term, cover: Cover, view: View) -> View:
     """If they are to rest, each zone has one. However many it serves, it sends one copy."""
-    lasts = {each.zone: each for each in view.donors if each in view.machines}
+    members = set(view.machines)
+    lasts = {each.zone: each for each in view.donors if each in members}
     few = replace(view, donors=tuple(lasts.values()))
     return few if _resting(term, cover, few) else view
 

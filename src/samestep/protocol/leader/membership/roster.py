@@ -10,9 +10,9 @@ A lost machine's place then goes only to a machine with as many workers. That ho
 unless the agents' options ask for another size.
 """
 
-from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Iterable, Sequence
-from itertools import product, takewhile
+from collections import Counter, defaultdict, deque
+from collections.abc import Callable, Collection, Hashable, Iterable, Sequence
+from itertools import takewhile
 from math import inf, ldexp
 
 from msgspec.structs import replace
@@ -47,6 +47,7 @@ class Roster:
         self._began_at = self._arrival_at = self._now = now
         self.called_at = -inf  # The latest first call of an agent that had yet to be enrolled.
         self._callers: set[int] = set()
+        self._changes = 0  # How often an agent has come or gone.
         self.links = BadLinks()
         self.step_s = 0.0  # The usual step, if it is known.
         self.needs_checkpoint = False  # Whether a start from the initial state has just failed.
@@ -77,7 +78,7 @@ class Roster:
         if last is None:
             self.forget(self._agent_by_home.get(machine.home, machine.id))
             self._agent_by_home[machine.home] = machine.id
-            self._arrival_at = now
+            self._arrival_at, self._changes = now, self._changes + 1
             self._newcomers.add(machine.id)
             self._gone_at.pop(machine.id, None)
         if heartbeat.notice_s is not None:
@@ -137,13 +138,18 @@ class Roster:
             self.policy = max(asked, key=lambda each: (asked[each], each.machines))
 
     @property
+    def news(self) -> Hashable:
+        """It changes when an agent comes, goes, has notice or is to be left out."""
+        return self._changes, len(self.notices), frozenset(self.going), frozenset(self._leaving)
+
+    @property
     def known(self) -> set[int]:
         """The latest agent of each folder that was lately heard, even if it is silent now."""
         return set(self._agent_by_home.values())
 
     def forget(self, agent: int) -> None:
         if self.heartbeats.pop(agent, None):
-            self._gone_at[agent] = self._now
+            self._gone_at[agent], self._changes = self._now, self._changes + 1
         self._heard_at.pop(agent, None)
         self.notices.pop(agent, None)
 
@@ -357,7 +363,8 @@ class Roster:
         if self.policy.pool and staying:  # A heir to rank 0 would start the program again.
             first = next(at for at, each in enumerate(places) if each.id in staying)
             places.insert(0, places.pop(first))
-        others = [each for each in spares if each not in heirs.values()]
+        taken = set(heirs.values())
+        others = [each for each in spares if each not in taken]
         places = seating.seat(places, others, max(goal - len(members), 0), self._is_sound)
         least = self.policy.min_machines or (1 if self.may_shrink and staying else wanted)
         floor = min(wanted, least, enough)
@@ -433,23 +440,24 @@ class Roster:
             is_new = spare.id in self._newcomers and not self.heartbeats[spare.id].enlisted
             return self._any_size or (asked and is_new)
 
-        def is_near(old: Machine, new: Machine) -> bool:
-            return new.zone == old.zone and self._is_sound(new)
-
-        rules: list[Callable[[Machine, Machine], bool]] = [
-            lambda old, new: new.home == old.home and new.workers == old.workers,
-            lambda old, new: new.workers == old.workers and is_near(old, new),
-            lambda old, new: new.workers == old.workers,
-            lambda old, new: new.home == old.home and may_differ(new),
-            lambda old, new: may_differ(new) and is_near(old, new),
-            lambda old, new: may_differ(new),
+        # In what a spare must be like the machine that has gone, and what else it must be.
+        rules: list[tuple[Callable[[Machine], Hashable], Callable[[Machine], bool]]] = [
+            (lambda x: (x.home, x.workers), lambda _: True),
+            (lambda x: (x.zone, x.workers), self._is_sound),
+            (lambda x: x.workers, lambda _: True),
+            (lambda x: x.home, may_differ),
+            (lambda x: x.zone, lambda x: may_differ(x) and self._is_sound(x)),
+            (lambda _: None, may_differ),
         ]
         heirs: dict[Machine, Machine] = {}
-        free = list(spares)
-        for suits, old in product(rules, vacant):
-            if old not in heirs and (new := next((x for x in free if suits(old, x)), None)):
-                heirs[old] = new
-                free.remove(new)
+        for kind, suits in rules if vacant else ():
+            taken, free = set(heirs.values()), defaultdict[Hashable, deque[Machine]](deque)
+            for spare in spares:
+                if spare not in taken and suits(spare):
+                    free[kind(spare)].append(spare)
+            for old in vacant:
+                if old not in heirs and (alike := free[kind(old)]):
+                    heirs[old] = alike.popleft()
         return heirs
 
     def _is_sound(self, machine: Machine) -> bool:

@@ -32,9 +32,12 @@ def seat(
         turns[spare] = not is_sound(spare), sizes[spare.zone]
     chosen = sorted(sorted(spares, key=turns.__getitem__)[:count], key=listed_order)
     zones = list(dict.fromkeys(machine.zone for machine in (*seated[-1:], *chosen)))
-    places = list(seated)
+    places, hosts = list(seated), {machine.host_number for machine in seated}
+    size = len(seated) + count
     for machine in sorted(chosen, key=lambda machine: zones.index(machine.zone)):
-        gap = _gap_for(machine, places, len(seated) + count) if seated else None
+        is_back = seated and machine.host_number < size and machine.host_number not in hosts
+        gap = _gap_for(machine, places, size) if is_back else None
+        hosts.add(machine.host_number)
         places.insert(len(places) if gap is None else gap, machine)
     return places
 
@@ -42,8 +45,6 @@ def seat(
 def _gap_for(machine: Machine, places: Sequence[Machine], size: int) -> int | None:
     """One of the first `size` hosts, which the job has shrunk without, goes back where it was."""
     listed = [each for each in places if each.host_number < size]
-    if machine.host_number >= size or any(x.host_number == machine.host_number for x in listed):
-        return None
     zones = list(dict.fromkeys(each.zone for each in (*places, machine)))
     row = sorted([*listed, machine], key=lambda each: (zones.index(each.zone), each.host_number))
     return None if row[-1] == machine else places.index(row[row.index(machine) + 1])

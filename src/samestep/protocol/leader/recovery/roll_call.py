@@ -176,8 +176,9 @@ class RollCall:
             self.waiting_for = f"the loop's pass of rank {spell(ranks)}"
             return None
         leavers = self._dismissed(machines, recovery) if resize else []
-        donors = [each for each in recovery.donors if each not in leavers]
-        lasting = [x for x in donors if x in machines or x.id not in roster.notices]
+        dismissed, seated = set(leavers), set(machines)
+        donors = [each for each in recovery.donors if each not in dismissed]
+        lasting = [x for x in donors if x in seated or x.id not in roster.notices]
         recovery = recovery._replace(donors=tuple(lasting or donors))
         if starting := entering.starting(self._term, self._cover, machines, recovery):
             needy = tuple(each for each in recovery.needy if each not in starting)
@@ -313,7 +314,8 @@ class RollCall:
         wanted = self._term.wanted_machines
         surplus = len(self._members) - wanted if len(machines) >= wanted else 0
         needed = recovery.donors if set(recovery.donors).isdisjoint(machines) else ()
-        free = (each for each in self._members.values() if each not in (*machines, *needed))
+        kept = {*machines, *needed}
+        free = (each for each in self._members.values() if each not in kept)
         leavers = sorted(free, key=self._roster.lost)[: max(surplus, 0)]
         keepers = self._term.copies.needed_among({each.id for each in leavers})
         return [each for each in leavers if each.id not in keepers]
@@ -373,7 +375,7 @@ class RollCall:
         A machine that is lost, or left out before it has answered, cannot say how far its ranks had
         come, so all of them count.
         """
-        view, lost = self._history.view, set[int]()
+        view, lost, seated = self._history.view, set[int](), set(staying)
         assert view is not None
         for machine, ranks in zip(view.machines, ranks_by_place(view), strict=True):
             heartbeat = self._roster.heartbeats.get(machine.id)
@@ -385,7 +387,7 @@ class RollCall:
                 lost.update(
                     x for x, trust in trusts if not (trust and (arrived or x == view.survivor))
                 )
-            if machine in staying:
+            if machine in seated:
                 continue
             if heartbeat is None or not self._is_answer(heartbeat):
                 lost.update(ranks)

@@ -91,7 +91,7 @@ def shortfall(history: History, machines: Sequence[Machine]) -> str:
     start, view, sharding = history.start, history.view, history.sharding
     if not (history.footprint and start and view and sharding and machines):
         return ""
-    memory = min(x.memory for x in [x for x in machines if x in view.machines] or machines)
+    memory = min(each.memory for each in {*machines} & {*view.machines} or machines)
     workers = sum(each.workers for each in machines)
     slots = slots_at(start.settings.slots, history.cursor) or workers
     crew = room.Crew(workers, len(machines), slots, start.balance)
@@ -127,11 +127,11 @@ def weakest_copies(history: History, heartbeats: Iterable[Heartbeat]) -> int | N
     if view is None or sharding is None:
         return None
     heard = [each for each in heartbeats if each.pieces]
-    step = max((each.step for each in heard), default=0)
+    step, members = max((each.step for each in heard), default=0), set(view.machines)
     copies = Counter(
         piece
         for each in heard
-        if each.step == step or (each.machine in view.machines and each.view == view.number)
+        if each.step == step or (each.machine in members and each.view == view.number)
         for piece in each.pieces
     )
     least = min(copies[piece] for piece in range(len(sharding.lengths)))
