@@ -1,6 +1,5 @@
 """The leader's work may not grow as the square of the machines. It is counted, and not timed."""
 
-import sys
 from collections import Counter
 from unittest.mock import Mock
 
@@ -19,6 +18,7 @@ from samestep.core.entries import (
 from samestep.core.messages.agents import Activity, Heartbeat, Trust
 from samestep.protocol.history import History
 from samestep.protocol.leader.term import Term
+from tests.work import lines_run_by
 
 START = Start(Settings("corpus", 1, ((0, 8),), 4096, 1, False), 9, "", (), "", {}, balance=True)
 work = Counter()
@@ -36,18 +36,8 @@ class Counted(Machine, frozen=True):
 
 
 def work_of(call):
-    def trace(*_):
-        work["lines"] += 1
-        return trace
-
     work.clear()
-    before = sys.gettrace()
-    sys.settrace(trace)
-    try:
-        call()
-    finally:
-        sys.settrace(before)
-    return work.total()
+    return lines_run_by(call) + work["comparisons"]
 
 
 class Pool:
