@@ -161,6 +161,7 @@ def _rows(status: Status) -> Iterator[tuple[str, str]]:
     yield "NaN", ", ".join(f"{key} by step {step}" for key, step in status.nans.items())
     if (step := status.unmatched_from) is not None:
         yield "unmatched", f"from step {step}, which the job replays before it finishes"
+    yield "keepers", status.keepers
     yield "faults", "\n".join(map(_fault, status.faults))
 
 

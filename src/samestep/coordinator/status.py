@@ -19,6 +19,7 @@ from samestep.core.messages.status import (
 from samestep.core.reduce import teams
 from samestep.protocol.history import History
 from samestep.protocol.leader.leader import Leader
+from samestep.protocol.leader.recovery.carried import cost_of_keepers
 from samestep.protocol.leader.recovery.shards import weakest_copies
 
 _PHASES = "read", "compute", "wait", "reduce", "commit"
@@ -74,6 +75,7 @@ def recorded(history: History, files: Collection[tuple[int, int]] | None = None)
         named={name: step for name, step in history.named.items() if step in saved},
         nans={nan.name: nan.step for nan in history.checks.nans},
         unmatched_from=min(history.matching.owed[:1], default=None),
+        keepers=cost_of_keepers(history, history.checks.keepers),
         job=_hex(history.job) if history.job else "",
         run=history.runs.number,
         run_is_open=history.runs.is_open,

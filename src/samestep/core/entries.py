@@ -263,6 +263,19 @@ class Timing(Record, frozen=True):
     commit_us: int = 0  # How long the ledger took to store the previous entry.
 
 
+class Common(Record, frozen=True):
+    """The carried data that the votes on a step have shown to be equal. See `core.common`."""
+
+    names: tuple[str, ...] = ()
+    apart: tuple[int, int] | None = None  # The first and last rank above 0 that needs more.
+    is_partial: bool = False  # Some rank had no vote, and counts as it did at its last.
+
+    @property
+    def keepers(self) -> set[int]:
+        """Rank 0 is always one, since its files may depend on the data, so it may lose no pass."""
+        return {0, *(range(self.apart[0], self.apart[1] + 1) if self.apart else ())}
+
+
 class StateCheck(Record, frozen=True):
     """What the ranks agreed their whole state to be, on entering a step."""
 
@@ -283,6 +296,7 @@ class StateCheck(Record, frozen=True):
     needed: tuple[int, ...] = ()  # and, in that order, the highest with a value of its own.
     pieces: int = 0  # A digest of the sharded state. Zero: not recorded, as up to 0.5.
     names_all: bool = False  # Whether `unsaved` has all that a checkpoint lacks, as after 0.5.
+    common: Common = Common()
 
     @property
     def whole(self) -> int:
@@ -347,6 +361,7 @@ class Commit(Record, frozen=True, tag=3):
     # The checkpoints that this program has replayed past, and that hold another's carried data.
     outdates: tuple[int, ...] = ()
     collects: bool = False  # As in `Delivered`.
+    common: Common | None = None  # None: as in `state`, or else as at the step before.
 
 
 class Checkpoint(Record, frozen=True, tag=4):

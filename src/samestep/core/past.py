@@ -29,3 +29,4 @@ class Past(Record, frozen=True):
     carries: bool = False  # Whether its checkpoints hold data from outside the state.
     collects: bool = False  # See `Delivered`.
     ends_on_older: bool = False  # See `carried.ends_on_older`, in the leader.
+    common: tuple[str, ...] = ()  # The carried data that a new worker gets from its donor.

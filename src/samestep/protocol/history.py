@@ -324,6 +324,7 @@ class History:
                 self.run_s += (busy_us + timing.reduce_us + timing.commit_us) / 1e6
                 self._note_state(entry.step, entry.state)
                 self.checks.note_saved(entry.carried)
+                self.checks.note_common(entry.step, entry.common or self.checks.common)
                 self.matching.note_commit(entry.step)
                 self.trial, self.finished, self.left_at = None, False, None
                 self._note_progress()
@@ -339,6 +340,7 @@ class History:
             case View():
                 if self.view:
                     self.checks.note_size(self.view, entry)
+                self.checks.note_view(self.view, entry, self.cursor)
                 self.view, self.step_in_view, self.halt = entry, entry.start, None
                 self.job = self.job or first_job_id(entry.machines, entry.time)
                 self.recent_views.append(entry)

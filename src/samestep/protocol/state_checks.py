@@ -4,7 +4,7 @@ from itertools import zip_longest
 from typing import NamedTuple
 
 from samestep.core.carried import HARMLESS, READ
-from samestep.core.entries import StateCheck, View
+from samestep.core.entries import Common, StateCheck, StateSource, View
 from samestep.core.keepers import FORESEEN, Keepers
 
 _MOST_SAVED = 32
@@ -33,6 +33,8 @@ class StateChecks:
         self.untouched = 0  # and this is the last step at which a search found none of that.
         self.keepers: dict[str, Keepers] = {}  # As of the last check.
         self.foreseen: dict[str, range] = {}  # The ranks that may be keepers before the next.
+        self.common, self.common_at = Common(), 0  # What ranks last had alike, and at which step.
+        self.has_copies = False  # Whether a view has relied on that since all ranks last voted.
         self.unsaved: list[str] = []  # They lack the rest, as they lacked all up to version 0.4.
         self.bare = 0  # The last step at which a search had yet to find any of that,
         self.clear_from: int | None = None  # and the step from which none has found any more.
@@ -65,6 +67,18 @@ class StateChecks:
             self.keepers[name] = Keepers(each.first, max(each.first, last), each.needed)
         self.foreseen = {x: range(y.start, min(y.stop, new)) for x, y in self.foreseen.items()}
 
+    def note_view(self, before: View | None, after: View, cursor: int) -> None:
+        """No replayed step is recorded, so nothing says what ranks have alike during a replay."""
+        if before is None or after.source is not StateSource.LIVE or after.world_size < 2:
+            self.common, self.common_at, self.has_copies = Common(), cursor, False
+        elif self.common.names and (after.restores or after.machines != before.machines):
+            self.has_copies = True
+
+    def note_common(self, step: int, common: Common) -> None:
+        if step >= self.common_at:
+            self.common, self.common_at = common, step
+            self.has_copies &= common.is_partial
+
     def note_fork(self, carried: tuple[str, ...]) -> None:
         lacking = self.unsaved if self.clear_from is None else []
         self.left_behind, self.unsaved, self.nans = sorted({*lacking, *carried}), [], []
@@ -75,6 +89,7 @@ class StateChecks:
         `is_judged` is false up to version 0.3, which also named timers.
         """
         self._note_carried(step, state, is_judged=is_judged)
+        self.note_common(step, state.common)
         if step == 0:
             self.first = state.digest
         if self._nan_names is None:

@@ -6,6 +6,7 @@ from collections.abc import Callable, Collection
 from msgspec.structs import replace
 
 from samestep.core.carried import MOST_NAMED
+from samestep.core.common import Showing
 from samestep.core.entries import MAX_METRICS, LateMetrics, Timing, digest_of
 from samestep.core.errors import Exit
 from samestep.core.keepers import merged
@@ -49,6 +50,7 @@ class Tally:
         self.audits: dict[int, Report] = {}
         self.difference = ""  # See `Vote`. The step cannot pass, but the votes are still counted.
         self.differs_plainly = False
+        self.showing: Showing | None = None
         self._totals: dict[int, int] = {}
         self._polls: defaultdict[str, Poll] = defaultdict(Poll)
         self._piece_digests: dict[int, int] = {}
@@ -89,6 +91,7 @@ class Tally:
         self.lagging |= vote.lagging
         self._note_admissions(vote.admitted_at)
         self.checked &= vote.checked
+        self._show(vote.showing)
         if not self.dispute:
             self.dispute, self._disputes_bits = vote.dispute, vote.disputes_bits
         self.timing = _slower(self.timing, vote.timing)
@@ -125,6 +128,7 @@ class Tally:
         if findings.state:
             self._note_admissions({timing.slowest_rank: admitted_at})
         self.checked &= bool(findings.state)
+        self._show(Showing.of(timing.slowest_rank, findings.shown))
         self.timing = _slower(self.timing, timing)
 
     def vote(self) -> Vote:
@@ -154,6 +158,7 @@ class Tally:
             admitted_at=self.admitted_at,
             audits=self.audits,
             disputes_bits=self._disputes_bits,
+            showing=self.showing,
         )
 
     def holds_each_once(self, slots: int) -> bool:
@@ -199,6 +204,13 @@ class Tally:
         """Those that have a say in every difference of states or weights."""
         voters = [set(poll.since) for poll in self._polls.values() if poll.dissent]
         return set.intersection(*voters) if voters else set()
+
+    def lack_a_rank(self) -> None:
+        """Some rank has no vote on this step. Call it once all the others have been added."""
+        self.showing = self.showing and replace(self.showing, is_partial=True)
+
+    def _show(self, theirs: Showing | None) -> None:
+        self.showing = self.showing & theirs if self.showing and theirs else self.showing or theirs
 
     def _count(self, field: str, ballots: Ballots, theirs: Findings) -> None:
         self._polls[field].add(ballots, getattr(self.findings, field), getattr(theirs, field))

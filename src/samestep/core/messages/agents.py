@@ -11,6 +11,7 @@ from enum import IntEnum
 from msgspec import field
 from msgspec.structs import replace
 
+from samestep.core.common import Showing, Shown
 from samestep.core.entries import LateMetrics, Machine, Policy, Record, Run, Start, Timing, View
 from samestep.core.errors import Cause, Exit
 from samestep.core.keepers import Keepers
@@ -253,6 +254,7 @@ class Findings(Record, frozen=True):
     delivered: int = 0  # As in `Checkpoint`, but zero if this worker had been given no row.
     is_late: bool = False  # See `Checkpoint`.
     last_writer: int = -1  # At a self-test, the last rank whose restart would spoil a file.
+    shown: Shown = Shown()  # Only a worker fills it. A vote has `showing`.
 
     def with_work(self, digests: dict[str, int]) -> "Findings":
         """A new worker may have built another first state, so a proof compares what came of it."""
@@ -296,6 +298,7 @@ class Vote(Record, frozen=True, tag=True):
     totals: dict[int, int] = field(default_factory=dict)  # Of the arrays, by each ballot's digest.
     audits: dict[int, Report] = field(default_factory=dict)  # By place.
     disputes_bits: bool = False  # The `dispute` is between two proofs that were both completed.
+    showing: Showing | None = None  # None if none of their workers has a vote.
 
 
 class Stall(Record, frozen=True):

@@ -115,6 +115,7 @@ class Status(Struct, kw_only=True):
     nans: dict[str, int] = {}  # Keys of the state that turned NaN, and when that was first seen.
     # The first step whose pass no second worker has matched. The job must replay from there.
     unmatched_from: int | None = None
+    keepers: str = ""  # Which lost workers cost a replay for data outside `state`, in words.
     job: str = ""
     run: int = 1  # The number of the open run, or else of the last.
     run_is_open: bool = True

@@ -63,6 +63,7 @@ class Go(Record, frozen=True, tag=True):
     step_s: float = 0.0  # The least that a recent step took, which says how often to digest.
     gaps: tuple[int, ...] = ()  # At the end of a review, each `Finding.gap`.
     self_test: bool = False  # A worker may be restarted after this run.
+    shows: bool = False  # Digest the carried data, whatever that costs. See `core.common`.
 
 
 class GiveDigests(Record, frozen=True, tag=True):
@@ -87,6 +88,7 @@ class Donate(Record, frozen=True, tag=True):
     """Asks a worker for a copy of its state, which must be that of `step`."""
 
     step: int
+    common: tuple[str, ...] = ()  # The carried data that is to come with it.
     checked_at: int = 0  # The last step whose check is in the ledger, which so knows of that data.
 
 

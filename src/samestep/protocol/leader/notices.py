@@ -3,17 +3,23 @@
 from collections.abc import Iterator
 
 from samestep.core.carried import EFFECT, PLACE_IN, READ, listed, remedy_for_effects
-from samestep.core.entries import Entry, Policy, Recover, Start, StateSource, Trial, View
+from samestep.core.entries import Commit, Entry, Policy, Recover, Start, StateSource, Trial, View
 from samestep.core.errors import Cause, Exit
-from samestep.core.keepers import PASSES, WITNESS, Keepers
+from samestep.core.keepers import PASSES, WITNESS
 from samestep.core.reduce.spec import spell
 from samestep.protocol.agreement import READ_ALIKE, changes
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History
 from samestep.protocol.leader.integrity.proofs import rank_to_restart
 from samestep.protocol.leader.membership.cover import may_cover
+from samestep.protocol.leader.recovery.carried import cost_of_keepers
 from samestep.protocol.overrides import overrides
 from samestep.protocol.state_checks import TurnedNan
+
+_NO_DONORS = (
+    "the ranks' data outside `state` now differs, or takes over 1% of a step to compare, so the "
+    "loss of any worker that has it costs a replay"
+)
 
 
 class Notices:
@@ -24,6 +30,7 @@ class Notices:
         self._nans, self._unsaved = len(history.checks.nans), set(history.checks.unsaved)
         self._saved, self._kept = set(history.checks.saved), set(history.checks.keepers)
         self._foreseen = set(history.checks.foreseen)
+        self._had_donors = self._has_lost_donors = False
 
     def about(self, entry: Entry) -> Iterator[str]:
         """Call with each entry, once the history has applied it."""
@@ -33,9 +40,14 @@ class Notices:
         if saved := [name for name in history.checks.saved if name not in self._saved]:
             yield _about_saved(history, saved)
         self._saved.update(saved)
-        kept = {name: x for name, x in history.checks.keepers.items() if name not in self._kept}
-        if kept:
-            yield from _about_keepers(history, kept)
+        kept = [name for name in history.checks.keepers if name not in self._kept]
+        if cost := cost_of_keepers(history, kept):
+            yield cost
+        lacks_donors = isinstance(entry, Commit) and not history.checks.common.names
+        if lacks_donors and self._had_donors and not self._has_lost_donors:
+            self._has_lost_donors = True
+            yield _NO_DONORS
+        self._had_donors |= bool(cost and history.checks.common.names)
         self._kept.update(kept)
         if foreseen := sorted(history.checks.foreseen.keys() - self._foreseen - self._kept):
             yield from _about_foreseen(history, foreseen)
@@ -55,20 +67,6 @@ def _about_saved(history: History, names: list[str]) -> str:
     return (
         f"{words}Its step function may read some of that, so each new worker sends the job back "
         "to a checkpoint. To avoid that, keep it in `state`"
-    )
-
-
-def _about_keepers(history: History, kept: dict[str, Keepers]) -> Iterator[str]:
-    policy = history.view and history.view.policy
-    if policy and policy.recover is not Recover.LATEST:
-        return
-    ranks = sorted({rank for each in kept.values() for rank in range(each.first, each.last + 1)})
-    needed = max(each.last_needed for each in kept.values())
-    shrinking = f", and it cannot go on without rank {needed}" * (needed > 0)
-    yield (
-        f"rank {spell(ranks)} keeps {listed(kept)}, so the job replays from a checkpoint whenever "
-        f"such a worker is lost{shrinking}. To avoid that, keep the data in `state` or in "
-        "`step.metrics`, or accept its loss with --recover lossy"
     )
 
 

@@ -143,6 +143,8 @@ class Assignments:
             )
             step_s, gaps = directive.step_s, directive.gaps
             go = Go(self._runs, assignment, check, is_new, save=may_save, step_s=step_s, gaps=gaps)
+            if directive.past.common and self._may_have_copies(directive, layout):
+                go = replace(go, shows=True)
             if directive.self_test:
                 go = replace(go, self_test=True)
             if stands_in:
@@ -189,6 +191,10 @@ class Assignments:
                 worker.run.linger()
             else:  # It may contribute only after its loop, so there is nothing to wait for.
                 self._port.workers.send(worker.local_rank, worker.run.close())
+
+    def _may_have_copies(self, directive: Directive, layout: MachineLayout) -> bool:
+        is_short = bool(directive.following) or any(x.absent for x in self._local_workers.all)
+        return is_short or directive.step == layout.view.start
 
     def _duties(self, directive: Directive, layout: MachineLayout) -> dict[Worker, Duty]:
         """The last workers have the fewest slots of their own, so they are the first to repeat."""

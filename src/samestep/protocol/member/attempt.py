@@ -203,6 +203,8 @@ class Attempt:
         except MustHalt as halt:
             self._fail(halt)
             return
+        if len(workers) < len(self._local_workers.all):
+            own.lack_a_rank()
         listed = self._held.listed(own.view, self.step, self.layout.place)
         if listed and len(listed.results) > SHORT_LIST:
             self._list, own.listers = listed, {listed.place}

@@ -161,8 +161,11 @@ class StateTransfer:
                 donor.set_run(None)
                 self._port.workers.send(donor.local_rank, DropRun())
             donor.begin_donation(self._step)
-            request = Donate(self._step, self._directive.past.compared)
-            self._port.workers.send(donor.local_rank, request)
+            is_copied = self._offers or any(worker.step is None for worker in workers)
+            past = self._directive.past  # A checkpoint gathers each rank's own carried data.
+            self._port.workers.send(
+                donor.local_rank, Donate(self._step, past.common * is_copied, past.compared)
+            )
         elif self._downloads:
             self._download()
         else:

@@ -11,19 +11,23 @@ a size that would lose a keeper's data. See journal/keepers.md.
 
 A rank that may have become a keeper unseen counts as one, but holds up no change of size.
 See journal/foresight.md.
+
+Data that is equal on all ranks has only rank 0 for a keeper, since `donors.py` supplies it.
 """
 
 from collections.abc import Collection, Iterable, Sequence
 from itertools import takewhile
 
 from samestep.core.carried import MADE, OLDER, READ, listed, remedy_for_effects
-from samestep.core.entries import Machine, Policy, Recover, Restart, StateSource
+from samestep.core.entries import Common, Machine, Policy, Recover, Restart, StateSource
 from samestep.core.errors import Exit
 from samestep.core.keepers import PASSES, of_higher_ranks
 from samestep.core.messages.agents import Findings, Heartbeat, Trust
+from samestep.core.reduce.spec import spell
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History
 from samestep.protocol.layout import seats_of
+from samestep.protocol.leader.recovery import donors
 
 REBUILD_S = 60.0  # How much is replayed unasked. The data may well be harmless.
 _ACCEPTED_BY = " (--recover lossy accepts that)"
@@ -69,21 +73,30 @@ def must_go_back(
         lacks_saved |= any(min(x.trust, default=Trust.NO_STATE) is Trust.NO_STATE for x in members)
         # With `balance`, a machine that is only late keeps its workers.
         lacks_saved |= len(kept) < len(members) and not (history.start and history.start.balance)
-    if start > history.origin and (ranks := keepers(history, policy)):
+    common = donors.at_hand(history, start, kept)
+    lacks_saved |= history.checks.has_copies and not common.names  # Nothing could vouch for them.
+    if start > history.origin and (ranks := keepers(history, policy, common)):
         size = _size(each.machine for each in members)  # No replay helps a rank beyond it.
         lacks_saved |= any(rank < size for rank in ranks - _staying(history, members))
         # But another rank may then make the change that such a rank had yet to tell of.
         lacks_saved |= any(each.stop > size for each in history.checks.foreseen.values())
         if size > (old := _size(history.view.machines if history.view else ())):
-            lacks_saved |= any(x.last - x.first + 1 >= old for x in history.checks.keepers.values())
+            lacks_saved |= any(len(each) >= old for each in _keeping(history, common))
     return (lacks_saved and _is_guarded(policy)) or is_lost(history, policy, start, kept)
 
 
-def keepers(history: History, policy: Policy) -> set[int]:
+def _keeping(history: History, common: Common) -> list[Collection[int]]:
+    """For each piece of data that no donor supplies, the ranks that have it."""
+    if common.names:
+        return [common.keepers]
+    return [range(each.first, each.last + 1) for each in history.checks.keepers.values()]
+
+
+def keepers(history: History, policy: Policy, common: Common) -> set[int]:
     """The ranks whose workers must not begin afresh, since they carry data for the program."""
     if not _is_guarded(policy):
         return set()
-    found = (range(each.first, each.last + 1) for each in history.checks.keepers.values())
+    found = _keeping(history, common)
     # All ranks have voted on a self-test's step, so the one that it restarts loses no pass.
     is_testing = history.trial is not None and history.trial.restart is Restart.LAST_RANK
     foreseen = (
@@ -92,11 +105,34 @@ def keepers(history: History, policy: Policy) -> set[int]:
     return set[int]().union(*found, *foreseen)
 
 
+def cost_of_keepers(history: History, names: Collection[str]) -> str:
+    """What these names of `StateChecks.keepers` cost the user, and how to avoid it. Or nothing."""
+    policy, checks = history.view and history.view.policy, history.checks
+    if not names or (policy and policy.recover is not Recover.LATEST):
+        return ""
+    kept = [checks.keepers[name] for name in names]
+    ranks, others = {rank for each in kept for rank in range(each.first, each.last + 1)}, ""
+    if checks.common.names and ranks - checks.common.keepers:
+        ranks, others = checks.common.keepers, " Any other rank takes a live one's copy."
+    needed = max(each.last_needed for each in kept)
+    shrinking = f", and it cannot go on without rank {needed}" * (needed > 0)
+    return (
+        f"rank {spell(sorted(ranks))} keeps {listed(names)}, so the job replays from a checkpoint "
+        f"whenever such a worker is lost{shrinking}.{others} To avoid the replay, keep the data "
+        "in `state` or in `step.metrics`, or accept its loss with --recover lossy"
+    )
+
+
 def has_lost_keeper(history: History, policy: Policy, heartbeat: Heartbeat) -> bool:
-    """With `balance`, its new worker would get a copy of the state with no new view."""
+    """With `balance`, its new worker would get a copy of the state with no new view.
+
+    A donor's data is checked only once a view has recorded that there are copies.
+    """
     if heartbeat.trust and all(heartbeat.trust):
         return False
-    ranks = keepers(history, policy)
+    ranks = keepers(
+        history, policy, history.checks.common if history.checks.has_copies else Common()
+    )
     seats = seats_of(history.view.machines if ranks and history.view else ())
     return any(
         at == heartbeat.machine.id and rank in ranks and not _has_state(heartbeat, local_rank)
@@ -108,7 +144,7 @@ def moves_keeper(history: History, policy: Policy, leaving: Collection[int]) -> 
     """Whether a keeper's rank may go to another worker, once these agents have left."""
     machines = history.view.machines if history.view else ()
     before = takewhile(lambda machine: machine.id not in leaving, machines)
-    return max(keepers(history, policy), default=-1) >= _size(before)
+    return max(keepers(history, policy, history.checks.common), default=-1) >= _size(before)
 
 
 def _lost_by_shrinking(history: History, policy: Policy, machines: Sequence[Machine]) -> str:

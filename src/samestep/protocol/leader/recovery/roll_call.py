@@ -51,6 +51,7 @@ class EndOfView(NamedTuple):
     leaving: tuple[int, ...] = ()  # The ids of slow machines, whose places go to spares.
     has_notice: bool = False  # Those machines are not slow but going, so it cannot be put off.
     is_takeover: bool = False  # The leader is new, and the members may be within a step.
+    spoils_workers: bool = False  # Some may have wrong carried data, so the job must go back.
 
 
 class RollCall:
@@ -192,7 +193,7 @@ class RollCall:
         history, roster, policy = self._history, self._roster, self._roster.policy
         failed = any(each.trouble == OTHER_INITIAL_STATE for each in self._answers)
         roster.needs_checkpoint |= failed
-        near = roster.within_reach(machines)
+        near = self._usable(roster.within_reach(machines))
         plan = plan_recovery(history, machines, near, policy, patient=True)
         failing_s = roster.links.failing_s(self._port.now())
         if plan is None and failing_s > _CUT_OFF_TIMEOUTS * policy.machine_timeout_s:
@@ -202,13 +203,18 @@ class RollCall:
                     return None
         if plan is None or (roster.needs_checkpoint and plan.is_initial):
             patient &= not failed
-            heard = first_rank.as_seated(roster.heartbeats, machines)
+            heard = self._usable(first_rank.as_seated(roster.heartbeats, machines))
             plan = plan_recovery(history, machines, heard, policy, patient=patient)
             if plan and plan.source is StateSource.CHECKPOINT:
                 plan = self._over_one_link(machines, near, patient=patient) or plan
         if plan and failed and plan.is_initial:
             raise no_way_back()
         return plan
+
+    def _usable(self, heartbeats: dict[int, Heartbeat]) -> dict[int, Heartbeat]:
+        if not self._end.spoils_workers:
+            return heartbeats
+        return {agent: replace(each, holds=None) for agent, each in heartbeats.items()}
 
     def _over_one_link(
         self, machines: tuple[Machine, ...], near: dict[int, Heartbeat], *, patient: bool
@@ -298,6 +304,7 @@ class RollCall:
             each.holds == history.cursor and not (each.loop.left or each.loop.owing)
             for each in answers
         )
+        can_save &= not self._end.spoils_workers
         if survivors and can_save and not (history.finished or roster.shortfall(survivors)):
             plan = plan_recovery(history, survivors, roster.heartbeats, roster.policy, patient=True)
             if plan and plan.source is StateSource.LIVE and plan.start == history.cursor > 0:
@@ -328,7 +335,7 @@ class RollCall:
         heartbeats = self._roster.within_reach(machines)
         if not self._cover.covers_late or any(x.loop.rewind for x in self._term.member_heartbeats):
             return None
-        if self._term.matches_at == history.cursor:
+        if self._term.matches_at == history.cursor or self._end.spoils_workers:
             return None
         heard = [
             each for each in machines if each.id not in self._members or self._answered(each.id)

@@ -18,6 +18,7 @@ from samestep.core.entries import (
 from samestep.core.reduce.spec import label
 from samestep.protocol.commit_index import distinct
 from samestep.protocol.history import History
+from samestep.protocol.leader.recovery import donors
 from samestep.protocol.old_runs import ADDED_RESULTS, TALLY, is_of_first_release
 from samestep.protocol.tally import Tally
 
@@ -33,7 +34,7 @@ def make_commit(
     digests = [each.digest for each in outcomes]
     scalars = [(i, each.scalar) for i, each in enumerate(outcomes) if each.scalar is not None]
     keys = distinct([label(each.name) for each in outcomes])
-    digest = digest_of(digests)
+    digest, common = digest_of(digests), donors.found_in(tally, history)
     return Commit(
         tally.step,
         slots,
@@ -50,6 +51,7 @@ def make_commit(
         metrics=tally.findings.metrics,
         late_metrics=tally.late_metrics,
         carried=() if tally.checked or READ in history.checks.saved else _if_read(tally),
+        common=None if tally.checked or common == history.checks.common else common,
     )
 
 
@@ -87,6 +89,7 @@ def _found_state(tally: Tally, history: History) -> StateCheck:
         needed=tuple(each.last_needed for each in found.keepers.values()),
         pieces=tally.pieces_digest,
         names_all=True,
+        common=donors.found_in(tally, history),
     )
 
 

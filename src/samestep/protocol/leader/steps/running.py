@@ -31,7 +31,7 @@ from samestep.protocol.leader.integrity.audits import Audits
 from samestep.protocol.leader.membership import departures, entering, first_rank
 from samestep.protocol.leader.membership.cover import Cover
 from samestep.protocol.leader.membership.cover_review import CoverReview
-from samestep.protocol.leader.recovery import carried, shards, survivor
+from samestep.protocol.leader.recovery import carried, donors, shards, survivor
 from samestep.protocol.leader.recovery.plan import ends_unmatched, reason_to_go_back
 from samestep.protocol.leader.recovery.roll_call import EndOfView
 from samestep.protocol.leader.steps.closing import REPLAYED, close_step
@@ -188,6 +188,10 @@ class Running:
             if entry := monitor.review(self._opened_serial, self._tally, all_voted=self._all_voted):
                 return entry
         if self._all_voted and self._agreement.has_heard(self._cover.contributors):
+            if self._cover.following:
+                self._tally.lack_a_rank()
+            if reason := donors.doubt(self._tally, term.history, term.roster.policy):
+                return EndOfView(reason, spoils_workers=True)
             if self._parting is not None:
                 return self._part(self._parting)
             slots = term.directive.slots
@@ -255,7 +259,7 @@ class Running:
             for agent in self._unproven_followers():
                 term.port.send(agent, KnownWork(step - 1, work))
         if (end := self._change_of_machines(step)) and (
-            self._leaves_one(end) or self._drops_keeper(end)
+            self._leaves_one(end) or self._moves_data(end)
         ):
             self._parting = end
             term.roster.keep_slow()  # A fault in the meantime calls a swap off.
@@ -318,16 +322,12 @@ class Running:
         narrows &= any(each.workers == 1 for each in self._view.machines)
         return self._has_state and (narrows or (bool(leaving) and is_one))
 
-    def _drops_keeper(self, end: EndOfView) -> bool:
-        """Whether a rank may go whose data has come to differ since the last search."""
+    def _moves_data(self, end: EndOfView) -> bool:
+        """Whether ranks come or go while all are alive, so their data can be compared first."""
         term = self._term
-        shrinks = end.resize and term.wanted_machines < len(self._view.machines)
         is_level = term.directive.step + 1 >= term.history.cursor and not self._cover.following
-        return (
-            (shrinks or end.has_notice)
-            and is_level
-            and bool(carried.keepers(term.history, term.roster.policy))
-        )
+        keepers = carried.keepers(term.history, term.roster.policy, term.history.checks.common)
+        return (end.resize or bool(end.leaving)) and is_level and bool(keepers)
 
     def _part(self, end: EndOfView) -> Matched | Compared | EndOfView:
         """Call when the ranks have compared their states, without running the step."""
@@ -336,7 +336,7 @@ class Running:
         if is_matched and term.history.matching.upto < step:
             return Matched(step, state_check(self._tally, term.history))
         state = state_check(self._tally, term.history)
-        if state and self._drops_keeper(end) and not self._has_recorded_parting:
+        if state and self._moves_data(end) and not self._has_recorded_parting:
             self._has_recorded_parting = True
             return Compared(step, state)
         if not end.has_notice:
@@ -590,7 +590,11 @@ class Running:
             all_keep_from=cover.all_keep_from,
             hashes=self._hashes,
             self_test=step == self._self_test_step,
-            past=replace(history.past, ends_on_older=carried.ends_on_older(history, policy)),
+            past=replace(
+                history.past,
+                ends_on_older=carried.ends_on_older(history, policy),
+                common=donors.names_to_give(history, policy),
+            ),
             step_s=history.step_s,
             gaps=history.suspects.gaps if step == history.cursor else (),
             piece_gaps=history.suspects.piece_gaps if step == history.cursor else (),

@@ -133,8 +133,10 @@ class Supplier:
         trusted = [worker for worker in holders if worker.trusted]
         if trusted and not any(worker.donating for worker in trusted):
             trusted[-1].begin_donation(self._context.step)
-            request = Donate(self._context.step, self._context.directive.past.compared)
-            self._port.workers.send(trusted[-1].local_rank, request)
+            step, past = self._context.step, self._context.directive.past
+            self._port.workers.send(
+                trusted[-1].local_rank, Donate(step, past.common, past.compared)
+            )
 
     def _send_results(self, step: int, machine: Machine) -> None:
         kept = self._kept[step]
