@@ -23,6 +23,7 @@ from samestep.state.safetensors_file import (
     LINKS,
     METADATA,
     MODES,
+    carried_prefix,
     head_of,
     sizes_in,
     split,
@@ -103,14 +104,12 @@ def parts_of(state: Bytes, gathered: Gathered) -> list[Bytes]:
         return [state]
     take_carried(entries)
     end = sum(sizes_in(entries))
-    parts, prefix = [data[:end]], f"{CARRIED}."
+    parts, prefix = [data[:end]], carried_prefix(entries)
     if gathered.modes is not None:
         entries[METADATA].pop(MODES, None)
         entries[METADATA] |= {MODES: gathered.modes} if gathered.modes else {}
     if not any(sizes):
         return [np.frombuffer(head_of(entries), np.uint8), *parts]
-    while any(name.startswith(prefix) for name in entries):  # A state's keys may be any text.
-        prefix += "_"
     for number, (size, pieces) in enumerate(zip(sizes, gathered.blobs, strict=True)):
         offsets, end = (end, end + size), end + size
         entries[f"{prefix}{number}"] = {"dtype": "U8", "shape": [size], "data_offsets": offsets}

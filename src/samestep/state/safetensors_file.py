@@ -5,7 +5,7 @@ state, and it writes metadata in no fixed order, so equal states would give diff
 """
 
 import json
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from typing import Any
 
 import ml_dtypes
@@ -47,11 +47,16 @@ def write(
     allocate: Callable[[int], NDArray[np.uint8]],
     copy: Callable[[Pairs], None] = copy_all,
     share: tuple[int, int] = ALL,
+    carried: bytes = b"",
 ) -> NDArray[np.uint8]:
     """Writes the file into the buffer from one call of `allocate`, and sets all of its bytes.
 
-    With `share`, only that share's blocks follow the header.
+    With `share`, only that share's blocks follow the header. `carried` bytes come last.
     """
+    if carried:
+        name = carried_prefix(arrays) + "0"
+        arrays = {**arrays, name: np.frombuffer(carried, np.uint8)}
+        metadata = {**metadata, CARRIED: json.dumps([name])}
     entries = entries_of(arrays, metadata)
     names = list(entries)[1:]
     prefix = head_of(entries)
@@ -142,6 +147,14 @@ def split(buffer: Any) -> tuple[dict[str, Any], NDArray[np.uint8]]:
     raw = np.frombuffer(buffer, np.uint8)
     start = _LENGTH_BYTES + int.from_bytes(raw[:_LENGTH_BYTES].tobytes(), "little")
     return json.loads(raw[_LENGTH_BYTES:start].tobytes()), raw[start:]
+
+
+def carried_prefix(names: Collection[str]) -> str:
+    """How the names of the carried bytes begin. A state's keys may be any text."""
+    prefix = f"{CARRIED}."
+    while any(name.startswith(prefix) for name in names):
+        prefix += "_"
+    return prefix
 
 
 def take_carried(entries: dict[str, Any]) -> list[Any]:

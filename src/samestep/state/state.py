@@ -183,6 +183,7 @@ class State:
         allocate: Callable[[int], NDArray[np.uint8]],
         links: str = "",
         share: tuple[int, int] = ALL,
+        carried: bytes = b"",
     ) -> NDArray[np.uint8]:
         """Writes the state as a safetensors file, into the buffer from one call of `allocate`."""
         tree, flat = self._flatten()
@@ -209,7 +210,7 @@ class State:
                 metadata[key] = json.dumps(value, separators=(",", ":"))
         metadata |= {LINKS: links} if links else {}
         arrays = {name: array for name, array in flat.arrays.items() if name not in repeated}
-        return safetensors_file.write(arrays, metadata, allocate, share=share)
+        return safetensors_file.write(arrays, metadata, allocate, share=share, carried=carried)
 
     def fill(self, target: NDArray[np.uint8], lacking: dict[Block, int]) -> tuple[Block, ...]:
         """Writes those blocks of another snapshot that it has too, each at its offset."""

@@ -44,10 +44,13 @@ def end_program(error: BaseException | None) -> None:
 
 
 def go_back_a_step() -> NoReturn:
+    go_back(f"{NEEDS_A_STEP}. A fork cannot at its first step, so do not skip the loop")
+
+
+def go_back(why: str) -> NoReturn:
     """None of the program's code runs any more, since a `finally` may save the state too."""
     session().tell(PassFailed())
-    remedy = "A fork cannot at its first step, so do not skip the loop"
-    _fail(Crashing(f"{NEEDS_A_STEP}. {remedy}", None))
+    _fail(Crashing(why, None))
 
 
 def be_replaced(why: str) -> NoReturn:

@@ -34,11 +34,12 @@ from samestep.state.generators import mark_system_entropy
 from samestep.state.outside.preamble import UNRECORDED
 from samestep.state.state import State
 from samestep.transport.memory import Bytes
+from samestep.worker import donor
 from samestep.worker.body.repeat import Repeat
 from samestep.worker.body.run import BodyRun
 from samestep.worker.body.stand_in import OutOfReach, StandIn
 from samestep.worker.delivery import Callback, Deliverer
-from samestep.worker.ending import end_program, go_back_a_step, hear_refusals
+from samestep.worker.ending import end_program, go_back, go_back_a_step, hear_refusals
 from samestep.worker.evaluation import Evaluator
 from samestep.worker.leaving.quietly import would_spoil_a_file
 from samestep.worker.prepare.preparers import Preparers
@@ -79,6 +80,9 @@ class Loop:
         """`snapshot` came with `admit`. Unless it is of step 0, it waits for the loop to begin."""
         self._take_place(admit.rank, admit.world_size)
         self._saved = [] if snapshot is None else carried_in(snapshot)
+        self._is_donated = donor.is_donated(self._saved)
+        if self._is_donated:
+            self._saved = donor.as_own(self._saved, admit.rank)
         self._again, self._watch = SecondStart(admit.step, admit.rank), Watch(self._skips_at)
         self._overwrites = Overwrites()
         self._snapshot, self._past = snapshot if admit.step else None, admit.past
@@ -239,12 +243,14 @@ class Loop:
             if preparers:
                 preparers.start()
             self.self_check.begin_loop(self._saved, self.rank, self._step)
+            if self._is_donated and (lost := self.self_check.lost):
+                go_back(f"this worker could not take {listed(lost)} from its donor")
             if self._past.ends_on_older:
                 self.self_check.refuse_older()
             self._state.begin_loop()  # Its guard must not take that restore for training.
             self._saved, self._session.carried_bytes = [], self.self_check.carried_bytes
             self._session.links = self.self_check.links
-            self._session.copy_lacks_data = self.self_check.copy_lacks_data
+            self._session.donated_bytes = self.self_check.donated_bytes
             if self._sharded:
                 self._sharded.begin_loop(self._session, self._order.seed, self._crew)
                 self._has_declared = True
@@ -306,9 +312,7 @@ class Loop:
         self._state.end_pass(self._step)
 
     def _vote_to_end(self, go: Go) -> None:
-        findings = self.self_check.findings(
-            go.assignment.step, self.self_check.look(), gaps=go.gaps
-        )
+        findings = self.self_check.findings(replace(go, shows=True), self.self_check.look())
         broke = findings.names is not None and go.assignment.step < self._limit
         # This vote commits no step, so it always ends with the agent's next `Go`.
         with suppress(Abandoned):
@@ -418,14 +422,13 @@ class Loop:
         if go.assignment.action is Action.RUN:
             run.handed_over = self_check.handed_over
         proof = work.digests if work else None
-        findings = self_check.findings(
-            go.assignment.step, now, proof, computed=computed, gaps=go.gaps
-        )
+        findings = self_check.findings(go, now, proof, computed=computed)
         if go.self_test and would_spoil_a_file():
             findings = replace(findings, last_writer=self.rank)
         weights = self._sharded.weights.digests() if self._sharded and self.world_size > 1 else {}
         run.finish(with_files(replace(findings, layout=layout, weights=weights)), busy_s)
-        session.step_took(time.perf_counter() - self._resumed_at)
+        session.step_took(took_s := time.perf_counter() - self._resumed_at)
+        self_check.step_took(took_s)
         self._resumed_at, session.waited_s = time.perf_counter(), 0.0
         return value
 

@@ -1,15 +1,17 @@
 """What a worker checks of its own state, and reports for the ranks to compare."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from functools import cache, partial
 
 from msgspec.structs import replace
 
 from samestep.core.carried import ALL_STEPS, OLDER, READ, listed
+from samestep.core.common import Shown
 from samestep.core.entries import digest_of
 from samestep.core.errors import UsageError
 from samestep.core.keepers import FORESEEN, PASSES, Keepers
 from samestep.core.messages.agents import Findings
+from samestep.core.messages.workers import Donate, Go
 from samestep.state.digest import StateDigests, changed_names, period, survey
 from samestep.state.flips import is_one_flip_away
 from samestep.state.outside import older
@@ -18,6 +20,7 @@ from samestep.state.outside.preamble import Preamble
 from samestep.state.outside.restoring import VERSION, share_of
 from samestep.state.state import State
 from samestep.worker import replay_flag
+from samestep.worker.donor import Donor
 from samestep.worker.function_digests import reached_by
 from samestep.worker.glance import Glance
 from samestep.worker.leaving.signals import handlers_that_ran
@@ -66,6 +69,7 @@ class SelfCheck:
         """`function` is the program's step function."""
         self._function, self.has_peers = function, world_size > 1
         self._size, self._foreseen = world_size, cache(self._foresee)
+        self._runs_apart = cache(self._may_run_apart)
         self._tripwire = Tripwire(function, self._values)
 
     def has_digest(self, digest: int) -> bool:
@@ -108,7 +112,7 @@ class SelfCheck:
             job=str(seen.job),
             inputs=own_files().input_texts,
         )
-        self._lost, self._rank = self._carried.lost, rank
+        self._lost, self._rank, self._donor = self._carried.lost, rank, Donor(self._carried)
         is_older = self.callback is not None and not any(x and x[0] == VERSION for x in saved)
         if is_older and rank == 0 and (share := share_of(saved, rank)):
             words = {x.word for x in (*share.own, *share.common) if not x.is_quiet}
@@ -116,6 +120,11 @@ class SelfCheck:
             self._lost = self._lost | dict.fromkeys(names, ALL_STEPS)
         if any(saved):
             self.require_unchanged("restoring the program's own data", "It runs generators again")
+
+    @property
+    def lost(self) -> Collection[str]:
+        """The carried data that this worker was to begin with, and could not take."""
+        return self._lost.keys()
 
     def refuse_older(self) -> None:
         """Call if the loop has begun with a finished job's last checkpoint, of an older release."""
@@ -152,16 +161,23 @@ class SelfCheck:
             self._carried.is_read()  # This searches.
             self.collects = bool(self._carried.names)
 
-    def copy_lacks_data(self, checked_at: int) -> bool:
-        """Whether a copy of this worker would lack data that the leader may not know it to need.
+    def donated_bytes(self, request: Donate) -> bytes | None:
+        """None if a copy of this worker would lack data that the leader may not know it to need.
 
         It looks now, since the last pass may have begun that. And it compares all data in full,
         since the samples may have missed every change so far.
         """
         if (carried := self._carried) is None:
-            return False
-        told = {name for name, step in self._voted.items() if step <= checked_at}
-        return carried.is_read(compares_all=True) or not told >= carried.kept.keys()
+            return b""
+        if carried.is_read(compares_all=True):
+            return None
+        if request.common:
+            return self._donor.give(request.common)
+        told = {name for name, step in self._voted.items() if step <= request.checked_at}
+        return b"" if told >= carried.kept.keys() else None
+
+    def step_took(self, seconds: float) -> None:
+        self._donor.step_took(seconds)
 
     @property
     def handed_over(self) -> tuple[str, ...]:
@@ -223,6 +239,7 @@ class SelfCheck:
             self._is_new, self._made = False, self._preamble.digests()
         assert self._carried is not None
         self._carried.begin_pass()
+        self._donor.begin_pass()
         self._state.modes.begin_pass()
         self._is_watched = READ not in self._carried.names
         if self._is_watched:
@@ -248,18 +265,17 @@ class SelfCheck:
 
     def findings(
         self,
-        step: int,
+        go: Go,
         now: StateDigests | None,
         work: dict[str, int] | None = None,
         *,
         computed: Callable[[], bool] = bool,
-        gaps: Sequence[int] = (),
     ) -> Findings:
         """What this worker reports with its vote on a step.
 
         `now` has the state's digests as the loop's pass left it, if they were due. `work` has the
         digests for a proof. The body may set train or eval mode, so modes are reported only if it
-        has `computed` on some records. For `gaps`, see `Go`.
+        has `computed` on some records.
         """
         names = None if self._names is None else tuple(sorted(self._names))
         if self._carried:
@@ -278,6 +294,7 @@ class SelfCheck:
             saved=saved if now is not None or READ in saved else (),
             modes_set=self._state.modes.were_set(),
             collects=self.collects,
+            shown=self._show(surely=go.shows or self._searched),
             is_late=self._has_run
             and not self._is_taken
             and (READ in saved or bool(self.handed_over)),
@@ -293,13 +310,13 @@ class SelfCheck:
                     "saves the state as the loop's pass leaves it, so call it after the update"
                 )
         kept = self._carried.kept if self._carried else {}
-        self._voted = {name: self._voted.get(name, step) for name in kept}
+        self._voted = {name: self._voted.get(name, go.assignment.step) for name in kept}
         return replace(
             found,
             state=now.digests,
             plain=now.plain,
             total=now.total,
-            is_flip=bool(gaps) and all(x and is_one_flip_away(self._values, x) for x in gaps),
+            is_flip=bool(go.gaps) and all(x and is_one_flip_away(self._values, x) for x in go.gaps),
             delivered=self._delivered_at_save if self._is_taken else self.delivered,
             nans=now.nans,
             unsaved=self._carried.unsaved if self._carried else (),
@@ -307,6 +324,17 @@ class SelfCheck:
             searched=self._searched,
             keepers={x: Keepers.only(self._rank, kept.get(x)) for x in (*kept, *self._may_keep())},
         )
+
+    def _show(self, *, surely: bool) -> Shown:
+        if self._carried is None or self._size == 1:
+            return Shown()
+        is_apart = bool(self._carried.givable) and self._runs_apart(self._rank, self._size)
+        return self._donor.show(surely=surely, runs_apart=is_apart)
+
+    def _may_run_apart(self, rank: int, size: int) -> bool:
+        """No digest would show such a change if the rank were lost in the pass that made it."""
+        assert self._carried is not None
+        return bool(rank and (self._foreseen(rank, size) or self._carried.calls_apart(rank, size)))
 
     def _may_keep(self) -> list[str]:
         """A job of one worker goes back to a checkpoint at any loss, unless it has no state."""

@@ -45,7 +45,7 @@ from samestep.core.messages.workers import (
     Unhurried,
 )
 from samestep.core.reduce.arithmetic import checksum
-from samestep.state.safetensors_file import block_sizes
+from samestep.state import safetensors_file
 from samestep.state.state import State
 from samestep.system.polling import SHORT_STEP_S
 from samestep.transport import memory
@@ -79,7 +79,8 @@ class Session:
         self.state: State | None = None
         self.carried_bytes: Callable[[], bytes] = bytes
         self.links: Callable[[], str] | None = None  # It is set when the loop begins.
-        self.copy_lacks_data: Callable[[int], bool] = lambda _: False
+        # The carried bytes that go with a copy of the state, or None if that would lack some.
+        self.donated_bytes: Callable[[Donate], bytes | None] = lambda _: b""
         self._carried_step: int | None = None  # The last for which it has sent them.
         self.waited_s = 0.0
         self.in_body = False  # It stays true if the body raises.
@@ -159,12 +160,12 @@ class Session:
         self.tell(Unhurried(False))
         return state
 
-    def snapshot(self, step: int, share: tuple[int, int] = ALL) -> Bytes:
+    def snapshot(self, step: int, share: tuple[int, int] = ALL, carried: bytes = b"") -> Bytes:
         """That of step 0 has no links, since the ledger has its digest."""
         assert self.state is not None
         links = self.links() if self.links and step else self.state.links
         allocate = self._make_room if self.serve_piece else self.snapshots.allocate
-        return self.state.snapshot(allocate, links, share)
+        return self.state.snapshot(allocate, links, share, carried)
 
     def _make_room(self, size: int) -> Bytes:
         """A sharded job's snapshot takes the place of its idle gradients, and is not kept."""
@@ -289,10 +290,14 @@ class Session:
 
     def _donate(self, request: Donate) -> None:
         self.donated_step = step = request.step
-        unshifted = self.shifts.unshifted
-        snapshot = self.snapshot(step) if unshifted is None else unshifted
-        is_enough = not (step and self.copy_lacks_data(request.checked_at))
-        self.queue(Donation(step, block_sizes(snapshot), is_enough), snapshot)
+        carried = self.donated_bytes(request) if step else b""
+        if (snapshot := self.shifts.unshifted) is None:
+            snapshot = self.snapshot(step, carried=carried or b"")
+        elif carried:
+            arrays, metadata = safetensors_file.read(snapshot)
+            snapshot = safetensors_file.write(arrays, metadata, memory.allocate, carried=carried)
+        sizes = safetensors_file.block_sizes(snapshot)
+        self.queue(Donation(step, sizes, carried is not None), snapshot)
         self.flush()  # Send it now. If the job is finishing, no later message would flush it.
 
     def _read(self) -> tuple[ToWorker, Bytes | None]:

@@ -33,7 +33,7 @@ from samestep.core.carried import (
 )
 from samestep.core.entries import digest_of
 from samestep.core.keepers import REST
-from samestep.state.outside import modules, older
+from samestep.state.outside import common, modules, older
 from samestep.state.outside.census import Census, Known, Path, Reached
 from samestep.state.outside.changes import Change, Reads, Search
 from samestep.state.outside.effects.lost import LostEffects
@@ -113,11 +113,13 @@ class Carried:
         self.names: tuple[str, ...] = ()  # What a checkpoint would hold,
         self.unsaved: tuple[str, ...] = ()  # and what it would lack.
         self.kept: dict[str, int | None] = {}  # What this rank keeps. See `Keepers.holders`.
+        self.needed: set[str] = set()  # All those names, however many.
         self.handed_over: tuple[str, ...] = ()  # What the step function changes and the loop uses.
         self.judged: set[str] = set()  # The last words of all that the last search has named.
         self.results: set[str] = set()  # Unsaved data that the code after the loop names.
         self.lost: dict[str, int] = {}  # What the restore lacked, each up to a step.
         self._values, self._census, self._modules = values, Census(), frozenset(sys.modules)
+        self._places = common.Places(self._census)
         self._since, self._chances, self._has_warned = step, 1, False
         self._unsaved_by_last_save: set[str] = set()
         self._program, self._preamble, self._reads = program, preamble, reads
@@ -230,6 +232,18 @@ class Carried:
         names = self._foresight.names(rank, size, self._wanted)
         return {name for name in names if not self._timings.has_number(name)}
 
+    def calls_apart(self, rank: int, size: int) -> bool:
+        return self._foresight.calls_apart(rank, size)
+
+    @property
+    def givable(self) -> Collection[str]:
+        """The names that another rank could take from this one, if it had the same there."""
+        return self._places.names
+
+    def digests(self) -> dict[str, int]:
+        """Of that data as it is now. This makes no search."""
+        return self._places.digests(find_roots(self._relative, self._held)[0], self._digest)
+
     @cached_property
     def tallies(self) -> tuple[str, ...]:
         """The last words of what the step function adds to, and reads back."""
@@ -242,10 +256,14 @@ class Carried:
     def _foresight(self) -> Foresight:
         return Foresight(self._census, self._lines, self._reads().codes)
 
-    def save(self) -> bytes:
-        """Compares all of the program's data, and returns what has changed."""
+    def save(self, only: Collection[str] = ()) -> bytes:
+        """Compares all of the program's data, and returns what has changed, or `only` these."""
         search, roots = self._search(whole=True)
         self._texts.note(search)
+        if only:
+            labels = {x.label for each in common.by_name(search, only).values() for x in each}
+            changes = [each for each in search.changes if each.label in labels]
+            return _encoded(Load(0, changes, [], [], self._program))
         ended = (x for key, x in self._census.roots.items() if key not in roots and x.carried)
         lacking = search.unsaved | {f"what {str(x.path[0])[:-2]} had" for x in ended}
         changes = search.changes + (self._preamble.record() if self._preamble else [])
@@ -257,8 +275,7 @@ class Carried:
             self._since, changes, sorted(lacking), sorted(_names(search.sinks)), self._program
         )
         load.borrowed = sorted(self._borrowed)
-        load.seal = seals.BLANK
-        data = seals.sealed(bytes([VERSION]) + msgspec.msgpack.encode(load))
+        data = _encoded(load)
         if len(data) > _LARGE_BYTES and not self._has_warned:
             self._has_warned = True
             largest = max(search.changes, key=lambda change: len(msgspec.msgpack.encode(change)))
@@ -294,7 +311,11 @@ class Carried:
         unsaved = search.unsaved | self._unsaved_by_last_save
         self.unsaved = tuple(sorted(unsaved)[:MOST_NAMED])
         marks = {READ} if read else set()
-        self.kept = self._kept(search, sampler, unsaved, read)
+        self.kept, compared = self._kept(search, sampler, unsaved, read)
+        # A sink that restored data says is there would be the donor's own.
+        has_sink = any(x.label not in search.items and x.label not in links for x in search.changes)
+        is_whole = not (unsaved or read or has_sink or self._judge.place)
+        self._places.note(search, compared if is_whole else (), roots)
         self.names = tuple(sorted(_names(search.changes) - unsaved | marks)[:MOST_NAMED])
         of_body = {x.name for x in search.changes if x.is_bodys} & self.kept.keys()
         used = (name for name in of_body if name.rpartition(".")[2] not in self._only_printed)
@@ -307,8 +328,12 @@ class Carried:
 
     def _kept(
         self, search: Search, sampler: Sampler, unsaved: set[str], read: set[str]
-    ) -> dict[str, int | None]:
-        """What only the step function changes and names, such as a cache, needs no keeper."""
+    ) -> tuple[dict[str, int | None], set[str]]:
+        """What only the step function changes and names, such as a cache, needs no keeper.
+
+        Also returns the names that only passes change, and of which nothing may differ unseen.
+        """
+        own = set[str]()
         parts: dict[str, list[tuple[str, int]]] = defaultdict(list)
         of_handlers = [x.path for x in self._census.all() if type(x.kind) is Handler]
         for change in (x for x in search.changes if not (x.is_quiet or x.name in unsaved)):
@@ -327,6 +352,7 @@ class Carried:
             is_log |= any(change.path[: len(each)] == each for each in of_handlers)
             item = without_settings(item) if change.key.endswith(NATIVE) else item
             may_differ = is_log or is_timing or self._timings.may_hold(change.name)
+            own.update([change.name] * (may_differ or change.is_bodys))
             parts[change.name] += (
                 [] if may_differ else [(change.label, self._digest(change.name, item, sampler))]
             )
@@ -336,7 +362,8 @@ class Carried:
         found = [(x, None if x in self._borrowed else digest) for x, digest in digests.items()]
         rest = [digest for _, digest in found[MOST_NAMED:]]
         more = {REST: digest_of(rest) if any(rest) else None} if rest else {}
-        return dict(found[:MOST_NAMED]) | more
+        self.needed = set(parts)
+        return dict(found[:MOST_NAMED]) | more, self.needed - own
 
     @cached_property
     def _wanted(self) -> set[str]:
@@ -469,6 +496,11 @@ class Carried:
             for name in names & _names(read_load(each or b"").changes)
             if name not in self.foreseen(other, self._size)
         }
+
+
+def _encoded(load: Load) -> bytes:
+    load.seal = seals.BLANK
+    return seals.sealed(bytes([VERSION]) + msgspec.msgpack.encode(load))
 
 
 def _names(changes: Iterable[Change]) -> set[str]:

@@ -76,6 +76,10 @@ class Foresight:
         of_loop = set(self._run_apart(self._loops, Runs.ALIKE, rank, size))
         return found.union(self._written(of_loop), [WITNESS] * self._is_witness(of_loop, size))
 
+    def calls_apart(self, rank: int, size: int) -> bool:
+        """Whether the loop has any call that this rank may make, and others not."""
+        return any(self._run_apart(self._loops, Runs.ALIKE, rank, size, any_call=True))
+
     def tallies(self) -> set[str]:
         return tallies_in(self._source, self._targets, self._bodies)
 
@@ -94,7 +98,7 @@ class Foresight:
         return (_name_of(x)[:_LONGEST_NAME] for x in map(self._changed_by, nodes) if x)
 
     def _run_apart(
-        self, first: Iterable[ast.AST], how: Runs, rank: int, size: int
+        self, first: Iterable[ast.AST], how: Runs, rank: int, size: int, *, any_call: bool = False
     ) -> Iterator[ast.AST]:
         """The changes and calls that this rank may make when others do not."""
         branches = Branches(self._source, rank, size, self._bodies)
@@ -109,6 +113,7 @@ class Foresight:
             for node in nodes_of(code):
                 called = self._functions_at(node)
                 counts = called or self._changed_by(node) or self._changes_state(node)
+                counts = counts or (any_call and type(node) is ast.Call)
                 if not counts or (runs := branches.runs(node, code)) is Runs.NEVER:
                     continue
                 if options.runs(node, code) is Runs.NEVER:
