@@ -18,7 +18,7 @@ from samestep.protocol.suspect_record import SuspectRecord
 from samestep.storage import pool_sets
 from samestep.storage.archive import Archive
 
-from . import audits, keepers, planted, seats, stages, wrappers
+from . import audits, donors, keepers, planted, seats, stages, wrappers
 from .runner import run_seed
 from .world import Violation
 
@@ -65,6 +65,7 @@ PLANTED = {
         ("metrics", planted.METRICS_BUGS),
         ("survivors", planted.SURVIVOR_BUGS),
         ("keepers", keepers.BUGS),
+        ("donors", donors.BUGS),
         ("shards", planted.SHARD_BUGS),
         ("stores", planted.STORE_BUGS),
         ("departures", planted.DEPARTURE_BUGS),

@@ -10,10 +10,10 @@ class Passes:
         self.ended = set()  # Ranks and steps.
         self._due = {}  # For each of those, the view in which it last became due.
         self._workers = {}  # And the agent's id and the local rank that it fell to.
-        self._views = []
+        self.views = []
 
     def viewed(self, view):
-        self._views.append(view)
+        self.views.append(view)
 
     def committed(self, step, view, *, balance):
         """With `balance`, a new worker has no pass for the steps that go by while it starts."""
@@ -33,7 +33,7 @@ class Passes:
 
     def _reports(self, view, rank, step):
         """A view names the rank that the worker last had, which a shrink may have changed."""
-        before = self._views[view.number - 2]
+        before = self.views[view.number - 2]
         agent, local_rank = self._workers[rank, step]
         places = zip(before.machines, ranks_by_place(before), strict=True)
         last = [ranks[local_rank] for machine, ranks in places if machine.id == agent]
@@ -46,6 +46,6 @@ class Passes:
                 or (view.start > step and self._reports(view, rank, step))
                 or (view.ahead > step and view.cut_short == (view.survivor,) == (rank,))
                 or view.unproven
-                for view in self._views[since:]
+                for view in self.views[since:]
             )
             require(accounted, f"rank {rank}'s pass of step {step} was dropped in silence")

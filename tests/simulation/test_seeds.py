@@ -26,6 +26,7 @@ MUST_HAPPEN = {
     "ledger": {*_LEDGER_FAULTS, "slow disk", "confirmed"},
     "moves": {"take-up", "old log met", "diverged", "partition"},
     "keepers": {"rows from a checkpoint", "View from LIVE", "state for a follower"},
+    "donors": {"count from a donor", "state for a follower", "Compared", "new world size"},
     "job": {
         *_LEDGER_FAULTS,
         *("agent crash", "worker crash", "eviction", "checkpoint rot", "new world size"),
@@ -96,6 +97,7 @@ _QUICKLY_FOUND = {
             ("metrics", 0, 300),
             ("survivors", 0, 450),
             ("keepers", 0, 300),
+            ("donors", 0, 600),
             ("shards", 0, 450),
             ("stores", 0, 300),
             ("departures", 0, 150),
