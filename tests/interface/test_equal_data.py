@@ -1,0 +1,156 @@
+"""Data that is equal on all ranks comes from a live donor. Any other still costs a replay.
+
+Each program notes its passes in a file, so the tests count the replayed steps.
+"""
+
+from collections import Counter
+
+import pytest
+
+from tests.interface.small_jobs import result, run, write
+from tests.interface.test_carried_data import edit
+
+pytestmark = pytest.mark.slow
+STEPS = 14
+# The source does not show that `me()` is the rank, so the faults make no rank a keeper.
+HELPERS = """
+me = lambda: int(os.environ["rank".upper()])
+def note(n):
+    with open("passes", "a") as file:
+        file.write(f"{me()} {n}\\n")
+    time.sleep(%s)
+def lose_machine(how):
+    if once("left"):
+        os.kill(os.getppid(), how)
+        if how == signal.SIGKILL:
+            die_once()
+rows, count, best = [], 0, {"loss": 99}
+"""
+EQUAL = "note(n); rows.append(n); count += n; best['loss'] = min(best['loss'], abs(n - 3))\n"
+WHOLE = f"{[*range(STEPS)]} {sum(range(STEPS))} {{'loss': 0}}"
+
+
+def program(shell, loop, *, before="", after="print(rows, count, best)", pass_s=0.2, balance=False):
+    write(shell, before=HELPERS % pass_s + before, loop=EQUAL + loop, after=after, steps=STEPS)
+    edit(shell, "state=state", f"state=state, balance={balance}")
+
+
+def replayed(shell):
+    """The steps whose pass rank 0 has run more than once."""
+    passes = Counter((shell.folder / "passes").read_text().splitlines())
+    return sum(count > 1 for line, count in passes.items() if line.startswith("0 "))
+
+
+def dies(rank, step=7):
+    return f"if (n, me()) == ({step}, {rank}): die_once()"
+
+
+@pytest.mark.parametrize(("balance", "machines"), [(False, 1), (True, 1), (False, 3), (True, 3)])
+def test_a_lost_worker_costs_no_replay(shell, balance, machines):
+    program(
+        shell, "if job.rank == 0: own.append(n)\n" + dies(1), before="own = []", balance=balance
+    )
+    done = run(shell, "--machines", machines, workers=3 // machines)
+    assert all(f"[rank {rank}] {WHOLE}" in done.out for rank in range(3))
+    assert (shell.folder / "died").exists() and (replayed(shell), result(done)) == (0, STEPS)
+
+
+@pytest.mark.parametrize("how", ["SIGKILL", "SIGTERM"])
+@pytest.mark.parametrize("balance", [False, True])
+def test_nor_does_a_machine_in_the_middle(shell, how, balance):
+    program(shell, f"if (n, me()) == (5, 1): lose_machine(signal.{how})", balance=balance)
+    done = run(shell, "--machines", 4, "--min-machines", 3, workers=1)
+    assert all(f"[rank {rank}] {WHOLE}" in done.out for rank in range(3))
+    assert (shell.folder / "left").exists() and (replayed(shell), result(done)) == (0, STEPS)
+
+
+def test_rank_0_stays_a_keeper(shell):
+    program(shell, dies(0))
+    done = run(shell, workers=3)
+    assert f"[rank 0] {WHOLE}" in done.out and replayed(shell) == 8
+
+
+@pytest.mark.parametrize(("lost", "replays"), [(1, 0), (2, 8)])
+def test_so_does_a_rank_with_data_of_its_own(shell, lost, replays):
+    loop = "if me() == 2: own.append(n)\n" + dies(lost)
+    program(shell, loop, before="own = []", after="print(rows, count, best, len(own))")
+    done = run(shell, workers=4)
+    assert f"[rank 1] {WHOLE} 0" in done.out and f"[rank 2] {WHOLE} {STEPS}" in done.out
+    assert replayed(shell) == replays
+
+
+def test_and_one_that_may_make_a_call_alone(shell):
+    loop = "if job.rank == 2 and n == 7: getattr(rows, 'append')(-1)\n" + dies(2)
+    program(shell, loop, after="print(-1 in rows)")
+    assert "[rank 2] True" in run(shell, workers=3).out
+
+
+def test_a_hidden_change_counts_from_the_next_vote_though_no_search_is_due(shell):
+    loop = f"if (n, me()) == (68, 2): rows[30] = -1\n{dies(2, 69)}\nif n > 60: time.sleep(0.2)"
+    before = HELPERS % 0 + "state['large'] = np.zeros(1 << 21)  # Few steps have a check."
+    write(shell, before=before, loop=EQUAL + loop, after="print(-1 in rows)", steps=72)
+    done = run(shell, workers=3)
+    assert "[rank 2] True" in done.out and "[rank 1] False" in done.out
+
+
+@pytest.mark.parametrize("odd", [0, 2])
+@pytest.mark.parametrize("balance", [False, True])
+def test_no_copy_keeps_what_its_donor_alone_did_in_the_last_pass(shell, odd, balance):
+    loop = f"if (n, me()) == (7, {odd}): rows.append(-1)\n" + dies(1)
+    program(shell, loop, after="print(-1 in rows)", balance=balance)
+    done = run(shell, workers=3)
+    assert all(f"[rank {rank}] {rank == odd}" in done.out for rank in range(3))
+
+
+@pytest.mark.parametrize("balance", [False, True])
+def test_nor_if_no_third_rank_could_show_that(shell, balance):
+    loop = "if (n, job.rank) == (7, 0): rows.append(-1)\n" + dies(1)
+    program(shell, loop, after="print(-1 in rows)", balance=balance)
+    done = run(shell, workers=2)
+    assert "[rank 0] True" in done.out and "[rank 1] False" in done.out
+
+
+def test_no_donor_is_used_beside_data_that_cannot_be_saved(shell):
+    loop = "locks.append(threading.Lock())\n" + dies(1)
+    program(shell, loop, before="import threading; locks = []", after="print(len(locks), count)")
+    assert f"[rank 1] {STEPS} {sum(range(STEPS))}" in run(shell, workers=3).out
+
+
+def test_nor_for_a_log_of_the_step_function_though_the_ranks_agree_in_it(shell):
+    """The donor has already run that function for the step at which the new worker begins."""
+    before = "log = []; gradient = lambda x: getattr(log, 'append')(x.step) or {'g': np.ones(2)}"
+    program(shell, dies(1), before=before, after="print(log)")
+    assert f"[rank 1] {[*range(STEPS)]}" in run(shell, workers=4).out
+
+
+@pytest.mark.parametrize(("pass_s", "is_cheap"), [(1.5, True), (0, False)])
+def test_a_long_list_is_digested_only_if_that_does_not_slow_the_job(shell, pass_s, is_cheap):
+    loop = (
+        f"rows += [n / 7] * 100_000 * (n == 0)\n{dies(1, 21)}\ntime.sleep({pass_s} * (18 < n < 22))"
+    )
+    after = "print(len(rows), sum(rows))"
+    write(shell, before=HELPERS % 0, loop=EQUAL + loop, after=after, steps=24)
+    assert f"[rank 1] 100024 {float(sum(range(24)))}" in run(shell, workers=3).out
+    assert (replayed(shell) == 0) == is_cheap
+
+
+def test_nor_if_the_third_rank_may_have_done_the_same(shell):
+    program(shell, "if job.rank < 2 and n == 7: rows.clear()\n" + dies(2))
+    assert f"[rank 2] {WHOLE}" in run(shell, workers=3).out
+
+
+def test_a_copy_can_be_a_donor_and_is_saved_like_any_other(shell):
+    loop = f"{dies(2, 4)}\nif (n, me()) == (6, 1): die_once('again')"
+    program(shell, loop)
+    first = run(shell, "--until", 10, workers=3, code=75)
+    assert replayed(shell) == 0 and "Any other rank takes a live one's copy" in first.err
+    done = run(shell, workers=4)
+    assert all(f"[rank {rank}] {WHOLE}" in done.out for rank in range(4))
+
+
+def test_a_worker_that_cannot_take_the_data_sends_the_job_back(shell):
+    """The donor writes the shared list with `own`, which it does not give."""
+    before = "own = late = None"
+    loop = "if n == 0: late = [n]; own = [late, me()] * (me() != 1) or None\n" + dies(1)
+    program(shell, loop, before=before, after="print(rows, count, best, late)")
+    assert f"[rank 1] {WHOLE} [0]" in run(shell, workers=4).out
