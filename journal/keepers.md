@@ -38,7 +38,7 @@ And a donor searches before it gives its state, and refuses if it has data that 
 | Other option | Why not |
 | --- | --- |
 | Only the lowest rank that fills a container keeps it | It was built first, since nearly every script has a counter, and each of its faults would be a replay. It left the sum and each rank's own rows wrong, and needed a second rule for numbers |
-| Copy equal data from the donor | That the lost rank's data was equal is known only as of the last search, so it is not exact. Not built. It is the way to make `enumerate` and a running mean cheap again |
+| Copy equal data from the donor | That the lost rank's data was equal is known only as of the last search, so it is not exact. [Built later](donors.md), with a comparison in each vote |
 | A job that shrinks by itself goes on, and warns | [Built](bugs/pool-halts-without-a-keeper.md), and it lost rows with exit 0 |
 | Compare ranks by the search's samples | They have only a list's ends. So each search now digests all carried data, at about the cost of encoding it for a checkpoint |
 | No keepers in a job that also has data which cannot be saved | It lost the saved data in silence. Such a job now replays from its first step within its first minute, and later exits 2 by name |
