@@ -187,7 +187,7 @@ These are argued, unless the model is named.
 
 | Change | Before | After | Test |
 | --- | --- | --- | --- |
-| Roles, with their table | | The same events and end time in 72 seeds of six scenarios | `tests/protocol/test_roles.py` |
+| Roles, with their table | | The same events and end time in 72 seeds of six scenarios | `tests/protocol/test_role_table.py` |
 | `Withholding` goes up the voting teams and down again. Messages a step, at 8, 70 and 1,000 machines | 56, 4,830, and by its formula 999,000 | 14, 138, 1,998 | `tests/simulation/test_width.py`, `tests/protocol/test_withholding.py` |
 | `prepare_next_view` on sets. Lines and comparisons at 1,000 machines, when one leaves | 2.6 million, or 7.6 if sharded | 112,000 and 136,000 | `tests/protocol/test_leader_work.py` |
 | When a quarter leaves | 4.1 and 10.3 million | 175,000 and 198,000 | |
