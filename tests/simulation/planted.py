@@ -17,6 +17,7 @@ from samestep.protocol.leader.checkpoints.checkpoint_schedule import CheckpointS
 from samestep.protocol.leader.membership import departures
 from samestep.protocol.leader.membership.arrivals import Arrivals
 from samestep.protocol.leader.membership.bad_links import BadLinks
+from samestep.protocol.leader.membership.changes import Changes
 from samestep.protocol.leader.membership.cover import Cover
 from samestep.protocol.leader.membership.cover_review import CoverReview
 from samestep.protocol.leader.membership.roster import Roster
@@ -222,7 +223,7 @@ FORK_BUGS = {
 }
 
 DEPARTURE_BUGS = {
-    "a notice ends the step": (Running._review_notices, " or not is_late", ""),
+    "a notice ends the step": (Changes.review_notices, " or not is_late", ""),
     "a leaver keeps its pieces": (departures._is_source, "bool(given) and", "False and"),
     "a leaver takes the last checkpoint": (departures.release, " or agent in awaited", ""),
     "the last state leaves unsaved": (departures.review, " and _keeps_state(term, leaving)", ""),

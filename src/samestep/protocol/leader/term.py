@@ -127,6 +127,10 @@ class Term:
         """Whether the program passed `balance=True` to `join`."""
         return self.history.start is not None and self.history.start.balance
 
+    @property
+    def has_state(self) -> bool:
+        return self.history.start is not None and not self.history.start.settings.stateless
+
     def note_program(self) -> None:
         """Tells the roster at which sizes the program that the ledger has can run."""
         start = self.history.start

@@ -4,7 +4,6 @@ from msgspec.structs import replace
 
 from samestep.core.entries import (
     Commit,
-    Compared,
     Entry,
     Matched,
     Recover,
@@ -29,10 +28,11 @@ from samestep.protocol.layout import among_contributors, may_leave_one, vote_hea
 from samestep.protocol.leader.integrity import odd_states, proofs, retries, suspects
 from samestep.protocol.leader.integrity.audits import Audits
 from samestep.protocol.leader.membership import departures, entering, first_rank
+from samestep.protocol.leader.membership.changes import Changes
 from samestep.protocol.leader.membership.cover import Cover
 from samestep.protocol.leader.membership.cover_review import CoverReview
 from samestep.protocol.leader.recovery import carried, donors, shards, survivor
-from samestep.protocol.leader.recovery.plan import ends_unmatched, reason_to_go_back
+from samestep.protocol.leader.recovery.plan import reason_to_go_back
 from samestep.protocol.leader.recovery.roll_call import EndOfView
 from samestep.protocol.leader.steps.closing import REPLAYED, close_step
 from samestep.protocol.leader.steps.commits import state_check
@@ -52,19 +52,15 @@ class Running:
         self._monitor = Monitor(term, view)
         self._audits = Audits(term, view)
         self._stopping = Stopping(term, view)
-        self._admitting = self._nears_stop = self._resizing = self._resize_is_due = False
-        self._heirs_are_ready = False  # Those that take the places of machines with notice.
-        self._told_at: int | None = None  # The first step that began after it knew of those.
+        self._admitting = self._nears_stop = False
         self._tally = self._last_tally = Tally(view.number, view.start)
         self._misfit: Heartbeat | None = None  # The first that has one.
         self._other_retry: ExitOrder | None = None  # Likewise.
         self._witness: int | None = None
         self._hashes = self._marks = False
-        self._parting: EndOfView | None = None  # It waits until the ranks have compared states.
-        self._has_recorded_parting = False
         # A machine that may be left alone needs a checkpoint, from which its passes can be matched.
         self._may_leave_one = may_leave_one(view)
-        self._lacks_copy = self._may_leave_one and term.history.cursor > 0 and self._has_state
+        self._lacks_copy = self._may_leave_one and term.history.cursor > 0 and term.has_state
         self._lacks_copy &= not all(each.files for each in term.member_heartbeats)
         self._untested = bool(view.needy) or (
             proofs.least_trust(term.member_heartbeats) <= Trust.COMPUTE_UNTESTED
@@ -72,6 +68,7 @@ class Running:
         self._self_test_step = proofs.self_test_step(
             term.history, view, term.roster.policy, term.member_heartbeats
         )
+        self._changes = Changes(term, cover, view)
         if shards.is_at_risk(term.history, view):
             term.checkpoint_schedule.hasten()
         term.routing_choice.enter_view(view)
@@ -102,7 +99,7 @@ class Running:
 
     @property
     def is_parting(self) -> bool:
-        return self._parting is not None
+        return self._changes.parting is not None
 
     def welcome(self, heartbeat: Heartbeat) -> None:
         if heartbeat.policy != self._term.roster.policy and not heartbeat.enlisted:
@@ -171,20 +168,15 @@ class Running:
                 return EndOfView("the job stops before its replay has ended", planned=True)
             if not monitor.fault and (end := self._review.follower_needed()):
                 return end
-            if not monitor.fault and (end := self._review_notices()):
+            elapsed_s, voted = term.port.now() - self._opened_at, self._all_voted
+            if not monitor.fault and (end := self._changes.review_notices(elapsed_s, voted=voted)):
                 return end
             if term.stop_requested and not (term.directive.check or self._all_voted):
                 self._nears_stop = True  # If every rank hears in time, the stop saves this step.
                 term.tell_all(replace(term.directive, check=True))
             if term.stop_requested and term.saves_for_notice:
                 self._save_for_notice()
-            self._resizing = term.roster.should_resize(self._view.machines, term.wanted_machines)
-            self._resizing &= not term.roster.going
-            self._resizing = self._resizing and term.prepare_next_view(resize=True)
-            self._resizing &= term.copies.may_dismiss(self._surplus())
-            owing = self._cover.owes_passes or any(x.loop.owing for x in term.member_heartbeats)
-            self._resize_is_due = self._resizing
-            self._resizing &= not owing  # Those passes are run under the old ranks.
+            self._changes.review_size()
             if entry := monitor.review(self._opened_serial, self._tally, all_voted=self._all_voted):
                 return entry
         if self._all_voted and self._agreement.has_heard(self._cover.contributors):
@@ -192,8 +184,8 @@ class Running:
                 self._tally.lack_a_rank()
             if reason := donors.doubt(self._tally, term.history, term.roster.policy):
                 return EndOfView(reason, spoils_workers=True)
-            if self._parting is not None:
-                return self._part(self._parting)
+            if self.is_parting:
+                return self._changes.part(self._tally)
             slots = term.directive.slots
             if term.directive.action is Action.RUN and not self._tally.holds_each_once(slots):
                 return EndOfView(f"a slot of step {self._tally.step} was not computed exactly once")
@@ -212,7 +204,7 @@ class Running:
                 self._view,
                 self._tally,
                 self._stopping,
-                resizing=self._resizing,
+                resizing=self._changes.resizing,
                 self_test=testing,
             )
             if isinstance(closed, Commit):
@@ -232,14 +224,6 @@ class Running:
             self.refresh()
         return self._review.contributor_late()
 
-    def _surplus(self) -> set[int]:
-        """The members that the coming resize leaves out."""
-        term, members = self._term, self._view.machines
-        if not self._resizing or term.wanted_machines >= len(members):
-            return set()
-        staying = term.roster.choose_machines(members, term.wanted_machines, resize=True)
-        return set() if isinstance(staying, str) else {x.id for x in {*members} - {*staying}}
-
     def _count_votes(self, *, review: bool) -> Entry | None:
         monitor, tally = self._monitor, self._tally
         if self._all_voted or monitor.fault:
@@ -258,18 +242,14 @@ class Running:
         if work := self._tally.findings.work:
             for agent in self._unproven_followers():
                 term.port.send(agent, KnownWork(step - 1, work))
-        if (end := self._change_of_machines(step)) and (
-            self._leaves_one(end) or self._moves_data(end)
-        ):
-            self._parting = end
-            term.roster.keep_slow()  # A fault in the meantime calls a swap off.
-        elif end:
+        tests = self._self_test_step is not None
+        if end := self._changes.before(step, needs_all=self._needs_all(step), tests=tests):
             term.announce(replace(term.directive, step=step))
             return end
         followers, policy, date = cover.following, term.roster.policy, term.port.date()
-        is_new = step == term.history.cursor and self._parting is None
+        is_new = step == term.history.cursor and not self.is_parting
         is_new &= step > self._view.ahead  # A survivor's state is compared before it is saved.
-        sooner = self._may_leave_one and self._has_state
+        sooner = self._may_leave_one and term.has_state
         sooner &= not (followers or term.history.matching.owed)
         if is_new and sooner and self._lacks_copy:
             self._lacks_copy = False
@@ -277,7 +257,7 @@ class Running:
         due = is_new and term.checkpoint_schedule.due(policy, date, sooner=sooner)
         if term.balances:
             size = sum(each.common_size for each in self._tally.lists.values())
-            overdue = cover.has_held_up(date, due=due or self._resize_is_due)
+            overdue = cover.has_held_up(date, due=due or self._changes.resize_is_due)
             cover.watch_followers(step, term.port.now())
             cover.next_step(step, size, needs_all=self._needs_all(step), recall=overdue)
         if (due or self._saves_replay(step, date)) and not cover.owes_passes:
@@ -303,46 +283,6 @@ class Running:
     def _all_voted(self) -> bool:
         voters = len(self._view.machines) - len(self._cover.following)
         return len(self._tally.machines) == voters and not self._tally.unlisted
-
-    @property
-    def _has_state(self) -> bool:
-        start = self._term.history.start
-        return start is not None and not start.settings.stateless
-
-    def _leaves_one(self, end: EndOfView) -> bool:
-        """Whether a resize or a swap may leave one worker, whose last passes none could match."""
-        leaving = {*end.leaving, *(self._surplus() if end.resize else ())}
-        sizes = [each.workers for each in self._cover.contributors if each.id not in leaving]
-        restarts = self._view.machines[0].id in leaving  # Another worker becomes rank 0.
-        is_one = 0 < sum(sizes) <= 1 + restarts
-        if end.has_notice:
-            is_level = self._term.directive.step + 1 == self._term.history.cursor
-            return self._has_state and is_one and is_level
-        narrows = end.resize and self._term.wanted_machines == 1
-        narrows &= any(each.workers == 1 for each in self._view.machines)
-        return self._has_state and (narrows or (bool(leaving) and is_one))
-
-    def _moves_data(self, end: EndOfView) -> bool:
-        """Whether ranks come or go while all are alive, so their data can be compared first."""
-        term = self._term
-        is_level = term.directive.step + 1 >= term.history.cursor and not self._cover.following
-        keepers = carried.keepers(term.history, term.roster.policy, term.history.checks.common)
-        return (end.resize or bool(end.leaving)) and is_level and bool(keepers)
-
-    def _part(self, end: EndOfView) -> Matched | Compared | EndOfView:
-        """Call when the ranks have compared their states, without running the step."""
-        term, step, machines = self._term, self._tally.step, self._view.machines
-        is_matched = term.history.is_matched(step, self._tally.admitted_at.values())
-        if is_matched and term.history.matching.upto < step:
-            return Matched(step, state_check(self._tally, term.history))
-        state = state_check(self._tally, term.history)
-        if state and self._moves_data(end) and not self._has_recorded_parting:
-            self._has_recorded_parting = True
-            return Compared(step, state)
-        if not end.has_notice:
-            term.roster.replace_slow([x for x in machines if x.id in end.leaving], machines)
-        term.unbegun = step
-        return end
 
     def _save_for_notice(self) -> None:
         """A notice may not outlast the rest of a sharded step and then its checkpoint."""
@@ -382,94 +322,6 @@ class Running:
         self._admitting = True
         term.tell_all(replace(term.directive, admit=True))
         return None
-
-    def _change_of_machines(self, step: int) -> EndOfView | None:
-        """Between two steps, a new view loses no work."""
-        term = self._term
-        if ends_unmatched(term.history):
-            return None  # A copy could not match the last pass, so all would be replayed again.
-        if self._has_leavers(step):
-            is_calm = term.checkpoint_schedule.step is None and not self._cover.owes_passes
-            is_calm |= term.roster.going.issubset(self._cover.following)
-            self._told_at, step_s = self._told_at or step, self._cover.lateness.usual_s
-            works_on = step_s > 0 and departures.works_on(term, step - self._told_at)
-            if is_calm and self._heirs_are_ready and not works_on:
-                return self._departure()
-            if not departures.can_wait(term, step_s):
-                return self._departure()
-        if self._resizing and (step == term.history.cursor or self._grows_in_replay):
-            return EndOfView(f"resizing to {term.wanted_machines} machines", resize=True)
-        is_new = step == term.history.cursor
-        if is_new and shards.should_move(term.history, self._view, self._cover.roles):
-            return EndOfView("to place the sharded state anew", planned=True)
-        if self._view.shards and self._view.behind and self._needs_all(step):
-            self._cover.need_all(step)
-            return EndOfView("the step needs every rank", planned=True)
-        if entering.is_due(term, self._cover, self._view):
-            return EndOfView("new workers have called `join`", planned=True)
-        for follower in map(term.members.__getitem__, self._cover.following):
-            if term.roster.lost(follower):
-                return EndOfView(f"the machine at {follower.address} went silent")
-        is_free = step == term.history.cursor and not self._needs_all(step)
-        return self._swap() if is_free else None
-
-    @property
-    def _grows_in_replay(self) -> bool:
-        """Machines enter a sharded pool without holding it up, and its replay takes minutes."""
-        term, view, policy = self._term, self._view, self._term.roster.policy
-        is_plain = self._self_test_step is None and not (view.ahead or term.history.matching.owed)
-        goes_on = policy.until is None and not term.stop_requested and self._cover.is_allowed
-        grows = policy.pool and term.wanted_machines > len(view.machines)
-        return view.shards is not None and is_plain and goes_on and grows
-
-    def _has_leavers(self, step: int) -> bool:
-        term = self._term
-        ends = term.stop_requested or step in (term.history.limit, term.roster.policy.until)
-        return bool(term.roster.going) and not ends and self._parting is None
-
-    def _departure(self) -> EndOfView:
-        going = tuple(sorted(self._term.roster.going))
-        addresses = ", ".join(self._term.members[agent].address for agent in going[:3])
-        reason = f"{addresses}{' and others' * (len(going) > 3)} left with notice"
-        return EndOfView(reason, planned=True, leaving=going, has_notice=True)
-
-    def _review_notices(self) -> EndOfView | None:
-        """Ends the view within a step if its leavers have no state, or would not see its end."""
-        term, cover, step = self._term, self._cover, self._term.directive.step
-        departures.review(term)
-        going, elapsed_s = term.roster.going, term.port.now() - self._opened_at
-        is_overdue = self._all_voted and elapsed_s > term.roster.policy.deadline_s
-        if is_overdue and departures.calls_off_save(term):
-            return EndOfView("enough machines came before a save for a notice ended", planned=True)
-        if not self._has_leavers(step):
-            return None
-        self._heirs_are_ready = term.prepare_next_view(resize=False)
-        if going <= term.saved_for:
-            return self._departure()
-        is_late = departures.outlasts_notice(term, cover.lateness.usual_s, elapsed_s)
-        if self._all_voted or not is_late:
-            return None
-        may_cover = cover.is_on(step) and not cover.recalls(step) and cover.may_lose(going)
-        if may_cover and cover.covers_late and step > self._view.start and not term.directive.save:
-            reason = "the others cover for machines whose notice is short"
-            return EndOfView(reason, planned=True, late=tuple(sorted(going)))
-        return self._departure()
-
-    def _swap(self) -> EndOfView | None:
-        """Ends the view if spares should take the places of machines that stay slow."""
-        term = self._term
-        slow = term.pace.to_swap(term.port.now() - term.roster.policy.machine_timeout_s)
-        if not slow or term.roster.going or self._cover.following:  # A follower may owe passes.
-            return None
-        leaving = term.roster.replace_slow(slow, self._view.machines)
-        is_sure = leaving and term.pace.are_proven_slow(leaving)
-        if not (is_sure and term.prepare_next_view(resize=False)):
-            term.roster.keep_slow()
-            return None
-        term.pace.swapped(leaving)
-        addresses = ", ".join(machine.address for machine in leaving)
-        reason = f"a spare took over from {addresses}, which stayed slow"
-        return EndOfView(reason, leaving=tuple(machine.id for machine in leaving))
 
     def _unproven_followers(self) -> list[int]:
         heartbeats = map(self._term.roster.heartbeats.get, self._cover.following)
@@ -524,7 +376,7 @@ class Running:
 
     def _directive_for(self, step: int) -> Directive:
         term, history, policy = self._term, self._term.history, self._term.roster.policy
-        if self._parting is not None:
+        if self.is_parting:
             action = Action.CLOSE
         elif step == history.limit:
             action = Action.FINISH if history.finished else Action.CLOSE
@@ -533,7 +385,7 @@ class Running:
         else:
             action = Action.SKIP if history.skips(step) else Action.RUN
         ends_here = action in (Action.CLOSE, Action.FINISH) and self._stopping.saved is None
-        ends_here &= self._parting is None
+        ends_here &= not self.is_parting
         self._stopping.is_brief = ends_here and departures.needs_one_checkpoint(term, step)
         if (ends_here and not self._stopping.is_brief) or not history.begun:
             term.checkpoint_schedule.insist(step, term.roster.heartbeats, term.port.date())
