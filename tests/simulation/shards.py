@@ -213,7 +213,7 @@ class ShardDisk(BlockDisk):
 
         blocks, context = [], self.member.context
         if context.pieces.specs is not None and pieces[1:]:
-            room = context.pieces.budget(context.view, max(context.directive.slots, 1)).batch
+            room = context.pieces.costs(context.view, max(context.directive.slots, 1)).batch
             require(sum(map(len, pieces)) <= room, "a save holds more pieces than can be copied")
         self._write(Saved(0, step, 0), write, lambda saved: then(tuple(blocks), saved.error))
 
@@ -268,7 +268,7 @@ class ShardedAgent(Agent):
                 require(layout.width, "a replay ignores the machines' memory")
             if context.pieces.specs is not None:
                 part = sum(LENGTHS[piece] for piece in held) / sum(LENGTHS)
-                planned = context.pieces.budget(context.view, 1).load.held
+                planned = context.pieces.costs(context.view, 1).load.held
                 require(part <= planned, f"{self.address} has more pieces than it has room for")
         super()._note_vote()
 

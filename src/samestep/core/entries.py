@@ -198,6 +198,16 @@ class Stock(Record, frozen=True):
     pieces: tuple[int, ...]
 
 
+class Budget(Record, frozen=True):
+    """What each machine may use beside the weights and the pieces. Sizes are in bytes."""
+
+    width: int  # The most slots that a machine adds before their sum leaves.
+    sending: int  # For its workers' leaves and stacks, and for subtrees that have yet to leave.
+    owning: int  # For subtrees on their way here, and for its own pieces' sums so far.
+    errands: int  # For a newcomer's or a checkpoint's blocks, and copies of pieces being saved.
+    kept: int  # For each worker's stretch of kept pages.
+
+
 class Shards(Record, frozen=True):
     """What a view says of sharded state."""
 

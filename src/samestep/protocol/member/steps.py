@@ -300,12 +300,12 @@ class Steps:
         directive, pieces = self._context.directive, self._context.pieces
         start = self._context.local_workers.start
         stands_in = view.survivor is not None and self._context.step < view.ahead
-        if directive.counts is None and not (stands_in and start and start.balance):
+        streams = directive.counts is not None or bool(stands_in and start and start.balance)
+        pieces.work = among_contributors(view, directive.following), directive.slots, streams
+        if not streams:
             return 0
         if pieces.specs is not None:
-            return pieces.budget(
-                among_contributors(view, directive.following), directive.slots
-            ).width
+            return pieces.budget.width
         return 0 if pieces.is_declared or (view.start and view.shards is None) else None
 
     def _run(self, view: View, place: int) -> None:

@@ -7,13 +7,14 @@ writing does not count until the worker has answered, and is lost if it never do
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from samestep.core.blocks import Block
-from samestep.core.entries import Footprint, Machine, Placement, View
+from samestep.core.blocks import BLOCK_BYTES, Block
+from samestep.core.entries import Budget, Footprint, Machine, Placement, View
 from samestep.core.errors import Exit
 from samestep.core.messages.shards import Declared, PieceDone, Totals
 from samestep.core.reduce.combine import Bytes
 from samestep.core.shards import placement
-from samestep.core.shards.budget import Budget, Load, Sizes, least_batch
+from samestep.core.shards.budget import Budget as Costs
+from samestep.core.shards.budget import Load, Sizes, least_batch
 from samestep.core.shards.specs import Specs
 from samestep.protocol.halt import MustHalt, other_cut
 from samestep.protocol.layout import contributors, possible_holders
@@ -37,6 +38,7 @@ class Pieces:
         self._state_bytes = 0
         self.footprint: Footprint | None = None
         self.placement: Placement | None = None
+        self.work: tuple[View, int, bool] | None = None  # Who computes, the slots, if they stream.
         self.owners: dict[int, int] = {}  # By each piece that this machine is to hold, a place.
         self.step = 0
         self.held: dict[int, Held] = {}
@@ -57,20 +59,30 @@ class Pieces:
     def is_complete(self) -> bool:
         return self.held.keys() >= self.owners.keys()
 
-    def budget(self, view: View, slots: int) -> Budget:
+    @property
+    def budget(self) -> Budget:
+        """Of the step in hand. There is one once `specs` is known and an attempt has begun."""
+        assert self.work is not None
+        view, slots, streams = self.work
+        costs = self.costs(view, max(slots, 1))
+        width = costs.width if streams else costs.slots
+        errands = costs.weights // costs.machines + 3 * costs.batch + 8 * BLOCK_BYTES
+        return Budget(width, *costs.rooms(width), errands, 0)
+
+    def costs(self, view: View, slots: int) -> Costs:
         """With `balance`, every machine of the view finds the same."""
         assert self.specs is not None
         load = self._loads and self._loads[self.step != view.start]
         sharding, machines = self.specs.sharding, view.machines
         memory, sizes = min(each.memory or _AMPLE for each in machines), Sizes.of(sharding)
         shape = sharding.copies, slots, len(machines), max(each.workers for each in machines)
-        return Budget(memory, sizes.leaf, self._state_bytes, sizes, *shape, load)
+        return Costs(memory, sizes.leaf, self._state_bytes, sizes, *shape, load)
 
     def batch(self, view: View, slots: int) -> int:
         """See `Budget.batch`."""
         if self.specs is None:
             return least_batch(min(each.memory or _AMPLE for each in view.machines))
-        return self.budget(view, max(slots, 1)).batch
+        return self.costs(view, max(slots, 1)).batch
 
     def declare(self, declared: Declared) -> None:
         """Raises `MustHalt` unless the job's state is cut in this way."""

@@ -246,8 +246,8 @@ class ShardedStep:
         """They are made on first use, since the attempt may begin before the cut is known."""
         if self._made is None:
             port, layout, specs, step = self._port, self._layout, self._specs, self._step
-            budget = self._pieces.budget(layout.view, layout.slots)
-            sending, owning = budget.rooms(layout.width or layout.slots)
+            budget = self._pieces.budget
+            sending, owning = budget.sending, budget.owning
             self._made = (
                 Sums(port, self._plans, specs, step, self._exchange, owning, self.review_room),
                 Gate(port, self._local_workers, layout, step, specs.sharding, sending),
