@@ -46,7 +46,7 @@ class AuditReferee(Referee):
     def reported(self, index, entry):
         job, events = self._job, self._world.events
         match entry:
-            case Commit(audited=audited) if self._may_audit(entry.step):
+            case Commit(audited=audited) if self._may_audit(entry):
                 require(audited, f"step {entry.step} was not open to audits")
                 is_whole = sum(audited.passed) == entry.slots
                 events["step audited whole" if is_whole else "sample"] += any(audited.passed)
@@ -64,10 +64,10 @@ class AuditReferee(Referee):
             self._has_unaudited |= not entry.audited or sum(entry.audited.passed) < entry.slots
         super().reported(index, entry)
 
-    def _may_audit(self, step):
+    def _may_audit(self, commit):
         """A job that audits every slot must not let all of its machines but one follow."""
         view = self.history.view
-        ranks = self._computed.get((view.number, step), set())
+        ranks = self._computed.get((commit.dealing, commit.step), set())
         voters = sum(not ranks.isdisjoint(each) for each in ranks_by_place(view))
         return voters > 1 or (voters and view.machines[1:] and self._job.policy.audit == 1)
 

@@ -87,8 +87,8 @@ MOVE_BUGS = {
 JOB_BUGS = {
     "no fence on frames": (
         PeerRouter._to_attempt,
-        "(message.view, message.step)",
-        "(context.directive.view, context.step)",
+        "(message.dealing, message.step)",
+        "(context.dealing, context.step)",
     ),
     "no fence on votes": (Tally.add, wrappers.counts_any_vote),
     "no fence on the leader's word": (

@@ -28,11 +28,11 @@ class Gate(Referee):
     def voted(self, agent, vote):
         super().voted(agent, vote)
         if agent.oddity:
-            self._spoilt.add((vote.view, vote.step))
+            self._spoilt.add((vote.dealing, vote.step))
 
     def reported(self, index, entry):
         if isinstance(entry, Commit):
-            is_spoilt = (self.history.view.number, entry.step) in self._spoilt
+            is_spoilt = (entry.dealing, entry.step) in self._spoilt
             require(not is_spoilt, f"an odd machine had a part in step {entry.step}")
         super().reported(index, entry)
 

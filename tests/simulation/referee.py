@@ -69,7 +69,7 @@ class Referee:
         self._states = []  # As of entering each step, up to the cursor.
         self._results = []
         self._done = {}  # The state that each (agent, step, rank, world size) finished with.
-        self._computed = {}  # By view and step, the ranks for which an agent has voted.
+        self._computed = {}  # By dealing and step, the ranks for which an agent has voted.
         self._voters = {}  # Likewise their workers, and whether each has digested its state.
         self._followed, self._last_votes = set(), {}
         self._passless = {}  # By follower, the last step that had a vote without a pass.
@@ -288,8 +288,8 @@ class Referee:
         self._world.events["follower taken back"] += is_back
         self.following(x for x in agent.member.context.local_workers.all if x.absent and x.step)
         ranks = {worker.rank for worker in agent.member.context.local_workers.present}
-        self._computed.setdefault((vote.view, vote.step), set()).update(ranks)
-        self._voters.setdefault((vote.view, vote.step), {}).update(
+        self._computed.setdefault((vote.dealing, vote.step), set()).update(ranks)
+        self._voters.setdefault((vote.dealing, vote.step), {}).update(
             (worker, bool(worker.run.done.findings.state))
             for worker in agent.member.context.local_workers.present
             if worker.run and worker.run.done
@@ -333,9 +333,9 @@ class Referee:
                     held is None or held >= step, f"checkpoint {step} passed {agent.address} by"
                 )
 
-    def _require_comparison(self, view, step):
+    def _require_comparison(self, commit):
         """A worker that has followed contributes only to a step at which states are compared."""
-        voters = self._voters.get((view.number, step), {})
+        voters = self._voters.get((commit.dealing, commit.step), {})
         if not self._followed.isdisjoint(voters):
             require(sum(voters.values()) >= min(2, len(voters)), "a follower came back unchecked")
         self._followed.difference_update(voters)
@@ -351,7 +351,7 @@ class Referee:
             self._done.get((machine.id, step, rank, view.world_size))
             for machine, end in zip(view.machines, ends, strict=True)
             for rank in range(end - machine.workers, end)
-            if rank in self._computed.get((view.number, step), ()) or not self._covers(view)
+            if rank in self._computed.get((commit.dealing, step), ()) or not self._covers(view)
         ]
         require(all(each is not None for each in states), f"step {step} committed without a rank")
         self._world.events["commit without every rank"] += len(states) < view.world_size
@@ -362,7 +362,7 @@ class Referee:
         alike = all(_same(each, states[0]) for each in states)
         due = self._sound or commit.state or not step % self._job.habits.period
         require(alike or not due, "states differed at a commit")
-        self._require_comparison(view, step)
+        self._require_comparison(commit)
         require(step < self._job.end, "the job went on after its loop had ended")
         self._require_checkpoints(step)
         if self._sound and step:

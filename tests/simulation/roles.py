@@ -192,7 +192,7 @@ class Agent(Process):
 
 
 def _key(chunk):
-    return chunk.view, chunk.step, chunk.spec
+    return chunk.dealing, chunk.step, chunk.spec
 
 
 class DataPath:
@@ -202,8 +202,10 @@ class DataPath:
         self.now, self.allocate, self._agent = agent.now, agent.allocate, agent
         self._running, self._early, self._moved = {}, [], False
 
-    def move_to(self, view, step):
-        self._early = [each for each in self._early if (each[0].view, each[0].step) >= (view, step)]
+    def move_to(self, dealing, step):
+        self._early = [
+            each for each in self._early if (each[0].dealing, each[0].step) >= (dealing, step)
+        ]
 
     def start(self, attempt, plan, own, done, spent):
         agent, key = self._agent, (*attempt, plan.spec)
@@ -234,7 +236,7 @@ class DataPath:
                 reduction.receive(chunk, payload)
             except Garbled as garbled:
                 agent = self._agent
-                agent.after(0, agent.member.damaged, (chunk.view, chunk.step), garbled.sender.id)
+                agent.after(0, agent.member.damaged, (chunk.dealing, chunk.step), garbled.sender.id)
         else:
             self._early.append((chunk, payload))
 

@@ -259,7 +259,7 @@ class ShardedAgent(Agent):
         context, referee = self.member.context, self.job.referee
         if context.attempt and context.attempt.vote and context.step:
             held = context.pieces.held
-            referee.holdings[context.view.number, context.step, self.machine] = set(held)
+            referee.holdings[context.dealing, context.step, self.machine] = set(held)
             for piece, each in held.items():
                 referee.require_piece(context.step, piece, each.data, self.address)
             layout = context.attempt.layout
@@ -305,7 +305,7 @@ class ShardedReferee(Referee):
         view, events = self.history.view, self._world.events
         if isinstance(entry, Commit) and entry.step:
             voters = [each for each in view.machines if each.id not in view.behind]
-            held = [self.holdings[view.number, entry.step, each] for each in voters]
+            held = [self.holdings[entry.dealing, entry.step, each] for each in voters]
             least = min(self._job.copies, len(voters) - (view.survivor is not None))
             for piece in range(len(LENGTHS)):
                 copies = sum(piece in each for each in held)

@@ -68,7 +68,7 @@ def keeps_who_must_go_back(arrange, workers, view, ranks, step, **keywords):
 
 
 def counts_any_vote(add, tally, vote):
-    add(tally, replace(vote, view=tally.view, step=tally.step))
+    add(tally, replace(vote, dealing=tally.dealing, step=tally.step))
 
 
 def compares_with_nothing(weigh_proof, worker, _committed):

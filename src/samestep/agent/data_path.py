@@ -80,7 +80,7 @@ class ThreadedDataPath:
         self.stripes = Stripes(loop, self._engine, secret, timeout_s, self._unreachable)
         self.delays = self.stripes.delays
         self._tables: WeakKeyDictionary[Plan, tuple[Spans, Tables]] = WeakKeyDictionary()
-        self._adders = self._moves = self._view = 0
+        self._adders = self._moves = self._dealing = 0
         self._has_sent, self._heap_trimmed_at = False, 0.0
         self._trimmed_in: tuple[int, int] | None = None
         loop.add_reader(bell, self._read_news)
@@ -95,12 +95,12 @@ class ThreadedDataPath:
         before, self._moves = self._moves, _data_path.moves(self._engine)
         return before != self._moves
 
-    def move_to(self, view: int, step: int) -> None:
+    def move_to(self, dealing: int, step: int) -> None:
         self._pool.age()
-        if view != self._view:  # A new worker's copy of the state may need the room.
-            self._view = view
+        if dealing != self._dealing:  # A new worker's copy of the state may need the room.
+            self._dealing = dealing
             self._loop.run_in_executor(None, self._pool.trim)
-        _data_path.move_to(self._engine, view, step)
+        _data_path.move_to(self._engine, dealing, step)
         if self._has_sent:  # The workers hear of the commit first.
             self._has_sent = False
             self._loop.call_soon(self.stripes.measure)

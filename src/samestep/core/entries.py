@@ -372,6 +372,7 @@ class Commit(Record, frozen=True, tag=3):
     outdates: tuple[int, ...] = ()
     collects: bool = False  # As in `Delivered`.
     common: Common | None = None  # None: as in `state`, or else as at the step before.
+    dealing: int = 0  # As in `Directive`. Zero up to version 0.6.
 
 
 class Checkpoint(Record, frozen=True, tag=4):

@@ -116,8 +116,10 @@ class MachineLayout:
         loads: bytes = b"",
         survivor: int | None = None,
         width: int = 0,
+        dealing: int = 0,
     ) -> None:
-        self.given = slots, counts, following, schedule, loads, survivor, width
+        self.given = slots, counts, following, schedule, loads, survivor, width, dealing
+        self.dealing = dealing
         self.width = width  # If the job balances and is sharded, see `core.shards.budget`.
         self.survivor = survivor  # As in `View`, while that rank waits.
         self.slots, self.counts, self.following = slots, counts, following

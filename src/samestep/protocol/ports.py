@@ -85,7 +85,7 @@ class DataPath(Protocol):
     def allocate(self, size: int) -> Bytes:
         """Memory for a result. It is not given out again while any view of it exists."""
 
-    def move_to(self, view: int, step: int) -> None:
+    def move_to(self, dealing: int, step: int) -> None:
         """Drops the chunks of older attempts. Other chunks wait for their reduction to start."""
 
     def start(

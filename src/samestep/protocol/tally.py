@@ -30,8 +30,8 @@ from samestep.protocol.polls import Poll, whole
 
 
 class Tally:
-    def __init__(self, view: int, step: int) -> None:
-        self.view, self.step = view, step
+    def __init__(self, dealing: int, step: int) -> None:
+        self.dealing, self.step = dealing, step
         self.machines: set[int] = set()
         self.batches: dict[int, Batch] = {}
         self.listers: set[int] = set()
@@ -58,7 +58,7 @@ class Tally:
 
     def add(self, vote: Vote) -> None:
         """Ignores a vote from another attempt. Raises `MustHalt` if it contradicts the others."""
-        if (vote.view, vote.step) != (self.view, self.step):
+        if (vote.dealing, vote.step) != (self.dealing, self.step):
             return
         self.difference = self.difference or vote.difference
         self.differs_plainly |= vote.differs_plainly
@@ -97,7 +97,7 @@ class Tally:
         self.timing = _slower(self.timing, vote.timing)
 
     def add_list(self, listed: ResultList) -> None:
-        if (listed.view, listed.step) == (self.view, self.step):
+        if (listed.dealing, listed.step) == (self.dealing, self.step):
             self.lists[listed.place] = listed
 
     @property
@@ -133,7 +133,7 @@ class Tally:
 
     def vote(self) -> Vote:
         return Vote(
-            self.view,
+            self.dealing,
             self.step,
             tuple(self.machines),
             dict(self.batches),

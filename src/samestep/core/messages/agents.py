@@ -1,7 +1,7 @@
 """What agents say to the leader and to each other.
 
-Whatever belongs to an attempt names its (view, step). Anything sent to or by the leader may be lost
-or repeated: each heartbeat and its reply repeat all that matters.
+Whatever belongs to an attempt names its (dealing, step). Anything sent to or by the leader may be
+lost or repeated: each heartbeat and its reply repeat all that matters.
 
 A machine's place is its index in the view. A pass is one run of the code in the program's loop.
 """
@@ -104,6 +104,9 @@ class Directive(Record, frozen=True, tag=True):
     voids: int = 0  # Whenever this rises, likewise. See `AuditRecord`.
     audit: Audit | None = None
     self_test: bool = False  # See `Go`.
+    # Numbers the way in which the slots are dealt. It rises with each view, and holds the term.
+    dealing: int = 0  # Zero until this leader has dealt.
+    committed: int = 0  # The dealing under which the step before has passed.
 
 
 class HeartbeatReply(Record, frozen=True, tag=True):
@@ -179,7 +182,7 @@ class ResultDigest(Record, frozen=True):
 class ResultList(Record, frozen=True, tag=True):
     """The results whose first slot this machine holds. See `protocol.member.held_results`."""
 
-    view: int
+    dealing: int
     step: int
     place: int
     results: tuple[ResultDigest, ...]
@@ -190,7 +193,7 @@ class ResultList(Record, frozen=True, tag=True):
 class ListAgain(Record, frozen=True, tag=True):
     """The leader has this machine's vote, but not its `ResultList`."""
 
-    view: int
+    dealing: int
     step: int
 
 
@@ -271,7 +274,7 @@ class Ballots(Record, frozen=True):
 class Vote(Record, frozen=True, tag=True):
     """These machines' workers have finished the step, and hold these results."""
 
-    view: int
+    dealing: int
     step: int
     machines: tuple[int, ...]  # Places among the view's contributors.
     batches: dict[int, Batch]  # By a digest of their keys.
@@ -426,7 +429,7 @@ class Heartbeat(Record, frozen=True, tag=True):
 class Packed(Record, frozen=True, tag=True):
     """The sender's pack `number` of a series has this spec. See `protocol.member.packs`."""
 
-    view: int
+    dealing: int
     step: int
     number: int
     spec: Spec

@@ -13,7 +13,7 @@ class BlobId(Record, frozen=True):
 class BlobOffer(Record, frozen=True, tag=True):
     """From each machine to each writer: what its ranks have given, by rank."""
 
-    view: int
+    dealing: int
     step: int
     sender: Machine
     given: dict[int, BlobId]

@@ -25,7 +25,7 @@ class Greeting(Record, frozen=True, tag=True):
 class Chunk(Record, frozen=True, tag=True):
     """Part of a small reduction. The payload is its sender's subtrees, or the result."""
 
-    view: int
+    dealing: int
     step: int
     spec: Spec
     index: int
@@ -37,7 +37,7 @@ class Chunk(Record, frozen=True, tag=True):
 class Started(Record, frozen=True, tag=True):
     """Tells of a large reduction, to a machine that gets its result but contributes nothing."""
 
-    view: int
+    dealing: int
     step: int
     spec: Spec
 
@@ -45,7 +45,7 @@ class Started(Record, frozen=True, tag=True):
 class SubtreeOffer(Record, frozen=True, tag=True):
     """To a piece's owner: the sum of these slots is ready. With no bytes, it is all zeros."""
 
-    view: int
+    dealing: int
     step: int
     cut: int  # `Specs.digest`.
     piece: int
@@ -56,7 +56,7 @@ class SubtreeOffer(Record, frozen=True, tag=True):
 class SubtreeWanted(Record, frozen=True, tag=True):
     """The owner has room for it now."""
 
-    view: int
+    dealing: int
     step: int
     piece: int
     span: Span
@@ -69,7 +69,7 @@ class Withholding(Record, frozen=True, tag=True):
     See `protocol.member.shards.withholding`.
     """
 
-    view: int
+    dealing: int
     step: int
     place: int
     changes: int  # How often the answer has changed. It is yes while this is odd.

@@ -62,6 +62,8 @@ class Term:
         self.roster.shortfall = self._shortfall
         self.roster.benched = lambda: history.suspects.benched
         self._refusal = ""
+        self.dealing = 0  # See `Directive`, whose fields these two fill.
+        self.committed = history.recent_commits[-1].dealing if history.recent_commits else 0
         self.directive = Directive(
             number,
             0,
@@ -69,6 +71,7 @@ class Term:
             history.step_in_view,
             Action.WAIT,
             written=history.written,
+            committed=self.committed,
         )
         self.members: dict[int, Machine] = {}  # By agent id. There are none after a halt.
         self.first_failure = view.first_failure if view else None  # See `View`.
@@ -209,7 +212,12 @@ class Term:
 
         An agent hears of it at its next heartbeat, if not before.
         """
-        self.directive = replace(directive, serial=self.directive.serial + 1)
+        serial, dealing, committed = self.directive.serial + 1, self.dealing, self.committed
+        self.directive = replace(directive, serial=serial, dealing=dealing, committed=committed)
+
+    def next_dealing(self) -> None:
+        """From the next directive on, no frame or vote of an earlier dealing counts."""
+        self.dealing = max(self.dealing, self.directive.term << 32) + 1
 
     def tell_all(self, directive: Directive, view: View | None = None) -> None:
         self.announce(directive)

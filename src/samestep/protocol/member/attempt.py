@@ -86,7 +86,7 @@ class Attempt:
         self._recomputed: list[Worker] = []
         self._contributed_at = self._completed_at = 0.0
         self._team = vote_team(layout.place, len(layout.view.machines))
-        self._tally = Tally(layout.view.number, step)
+        self._tally = Tally(layout.dealing, step)
         self._sent_up = False
 
     def resume(self, *, reduces: bool) -> None:
@@ -168,7 +168,7 @@ class Attempt:
             return
         if self._is_short and any(done.findings.names for done in dones):
             return  # A resume from that checkpoint would skip those passes.
-        own = Tally(self._tally.view, self.step)
+        own = Tally(self._tally.dealing, self.step)
         own.checked = not self._is_short
         own.machines.add(self.layout.place)
         own.batches, own.arrivals = self._held.batches(), self.exchange.arrivals
@@ -205,7 +205,7 @@ class Attempt:
             return
         if len(workers) < len(self._local_workers.all):
             own.lack_a_rank()
-        listed = self._held.listed(own.view, self.step, self.layout.place)
+        listed = self._held.listed(own.dealing, self.step, self.layout.place)
         if listed and len(listed.results) > SHORT_LIST:
             self._list, own.listers = listed, {listed.place}
         elif listed:

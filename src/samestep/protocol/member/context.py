@@ -36,9 +36,10 @@ class Context:
         self.view: View | None = None
         self.place: int | None = None  # This machine's index in the view, or None for a spare.
         self.directive = Directive(0, 0, 0, 0, Action.WAIT)
+        self.dealing = 0  # The latest that any directive has named.
         self.policy = policy  # The agent's own options apply until a view brings the job's.
 
-        # Only `steps.py` changes these. The last four belong to this view and step.
+        # Only `steps.py` changes these. The last four belong to this dealing and step.
         self.step = 0
         self.attempt: Attempt | None = None
         self.transfer: StateTransfer | None = None

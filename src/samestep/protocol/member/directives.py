@@ -55,7 +55,7 @@ class Directives:
                     context.local_workers.prepare(ranks, world_size, context.policy)
             case Evict() if context.view and message.view == context.view.number:
                 self._evict(message)
-            case ListAgain(view, step) if (view, step) == (context.directive.view, context.step):
+            case ListAgain(dealing, step) if (dealing, step) == (context.dealing, context.step):
                 if context.attempt is not None:
                     context.attempt.send_list()
             case KnownWork():
@@ -79,10 +79,11 @@ class Directives:
         if (directive.term, directive.serial) <= (old.term, old.serial):
             return
         new_view = directive.view != old.view
-        if new_view:
-            if view is None or view.number != directive.view:
-                self._heartbeats.send()  # The reply will bring the view.
-                return
+        if new_view and (view is None or view.number != directive.view):
+            self._heartbeats.send()  # The reply will bring the view.
+            return
+        context.dealing = max(context.dealing, directive.dealing)
+        if view is not None and new_view:
             self._enter(view)
         context.directive = directive
         # A spare claims its folder too, so that it is known when it comes back. But not during a
@@ -100,6 +101,7 @@ class Directives:
             self._relay(directive)
         attempt = context.attempt
         if attempt is not None and attempt.vote is not None and directive.step > context.step:
+            assert attempt.vote.dealing == directive.committed
             self._steps.commit(attempt, replayed=old.replayed)
         if self._has_lost_unproven(directive) or directive.void or directive.voids > self._voids:
             self._voids = max(self._voids, directive.voids)

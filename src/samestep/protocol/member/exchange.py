@@ -34,7 +34,7 @@ class Exchange:
         on_result: Callable[[Spec, Bytes, int], None],
     ) -> None:
         self._port, self._plans = port, plans
-        self._attempt = plans.layout.view.number, step
+        self._attempt = plans.layout.dealing, step
         self._on_result: Callable[[Spec, Bytes, int], None] | None = on_result
         self._own: defaultdict[Spec, dict[Span, Bytes]] = defaultdict(dict)
         self._own_leaves: Counter[Spec] = Counter()

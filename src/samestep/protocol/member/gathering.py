@@ -45,7 +45,7 @@ class Gathering:
         self._machines = working.machines
         self.is_awaited = me in self._writers
         self._port, self._swarm, self._me, self._then = port, swarm, me, then
-        self._attempt, self._world_size = (view.number, step), view.world_size
+        self._attempt, self._world_size = (directive.dealing, step), view.world_size
         self._own: dict[BlobId, Bytes] | None = None  # Set when it is offered.
         self._own_by_label: dict[Label, Bytes] = {}
         self._unheard = set(self._machines)

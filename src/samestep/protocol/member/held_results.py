@@ -54,7 +54,7 @@ class HeldResults:
     def batches(self) -> dict[int, Batch]:
         return dict(self._batches.values())
 
-    def listed(self, view: int, step: int, place: int) -> ResultList | None:
+    def listed(self, dealing: int, step: int, place: int) -> ResultList | None:
         listed = tuple(self._listed)
         sizes = self._bytes, self._common_bytes
-        return ResultList(view, step, place, listed, *sizes) if listed else None
+        return ResultList(dealing, step, place, listed, *sizes) if listed else None

@@ -60,7 +60,7 @@ class Packs:
         if pack.spec not in self._whole:
             self._whole[pack.spec] = pack
             ring = _ring(self._layout, pack.series)
-            seen = Packed(self._layout.view.number, self._step, pack.number, pack.spec)
+            seen = Packed(self._layout.dealing, self._step, pack.number, pack.spec)
             for machine in ring.ahead[:1]:
                 self._network.to_peer(machine, seen)
             for machine in ring.idle:
@@ -88,7 +88,7 @@ class Packs:
         if not differs and self._comparison.matches(series, number, spec.key):
             return
         self._comparison.set_apart(series, number)
-        news = Packed(self._layout.view.number, self._step, number, spec, differs=True)
+        news = Packed(self._layout.dealing, self._step, number, spec, differs=True)
         for machine in _ring(self._layout, series).ahead:
             self._network.to_peer(machine, news)  # They pass it on, so all hear in a few hops.
         for pack in list(self._whole.values()):

@@ -1,6 +1,6 @@
 """Hands each message from another agent to the part of the member that it is meant for.
 
-Most name the view and step of an attempt. One from an older attempt is dropped, so that it can
+Most name the dealing and step of an attempt. One from an older attempt is dropped, so that it can
 never enter a later result. One from a newer attempt waits until this member gets there.
 """
 
@@ -35,7 +35,7 @@ from samestep.protocol.member.reduction import Garbled
 class _Damage(NamedTuple):
     """Stands in for a message of that attempt, which did not match its checksum."""
 
-    view: int
+    dealing: int
     step: int
     sender: int
 
@@ -71,12 +71,12 @@ class PeerRouter:
         else:
             self._to_attempt(message, payload)
 
-    def damaged(self, view: int, step: int, sender: int) -> None:
-        self._to_attempt(_Damage(view, step, sender), np.empty(0, np.uint8))
+    def damaged(self, dealing: int, step: int, sender: int) -> None:
+        self._to_attempt(_Damage(dealing, step, sender), np.empty(0, np.uint8))
 
     def _to_attempt(self, message: OfAttempt | _Damage, payload: Bytes) -> None:
         context = self._context
-        theirs, ours = (message.view, message.step), (context.directive.view, context.step)
+        theirs, ours = (message.dealing, message.step), (context.dealing, context.step)
         if theirs < ours:
             return
         attempt, current = context.attempt, theirs == ours

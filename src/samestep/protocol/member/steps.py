@@ -260,7 +260,7 @@ class Steps:
         context.gathering = context.moves = None
         context.pieces.move_to(step)
         self.checkpoints.end_attempt()
-        self._port.data.move_to(context.view.number if context.view else 0, step)
+        self._port.data.move_to(context.dealing, step)
         self._port.step_began()
         self.follower.fetcher.move_to(step)
         context.note_progress()
@@ -320,7 +320,8 @@ class Steps:
         shared = directive.counts, directive.following, directive.routing.schedule, directive.loads
         if (width := self._width(view)) is None:
             return
-        wanted = directive.slots, *shared, view.survivor if step < view.ahead else None, width
+        survivor = view.survivor if step < view.ahead else None
+        wanted = directive.slots, *shared, survivor, width, context.dealing
         if self._plans is None or self._plans.layout.given != wanted:
             self._plans = Plans(
                 MachineLayout(view, place, *wanted), lambda: context.pieces.placement

@@ -114,7 +114,7 @@ class Newcomers:
     def counts(self, vote: Vote) -> bool:
         """Turns away a newcomer whose vote shows another version of a module."""
         directive = self._term.directive
-        is_current = (vote.view, vote.step) == (directive.view, directive.step)
+        is_current = (vote.dealing, vote.step) == (directive.dealing, directive.step)
         if is_current and (vote.dispute or vote.findings.work):
             self._proofs[min(vote.machines)] = vote
         view, code = self._history.view, vote.findings.code
@@ -180,8 +180,9 @@ class Newcomers:
         """Past 32 machines votes are merged, and those in one vote share the blame."""
         view, directive = self._history.view, self._term.directive
         assert view is not None
-        voters, attempt = contributors(view, directive.following), (view.number, directive.step)
-        votes = [each for each in self._proofs.values() if (each.view, each.step) == attempt]
+        voters = contributors(view, directive.following)
+        attempt = directive.dealing, directive.step
+        votes = [each for each in self._proofs.values() if (each.dealing, each.step) == attempt]
 
         def new_in(vote: Vote) -> list[Machine]:
             heard = (self._roster.heartbeats.get(voters[place].id) for place in vote.machines)

@@ -52,6 +52,7 @@ def make_commit(
         late_metrics=tally.late_metrics,
         carried=() if tally.checked or READ in history.checks.saved else _if_read(tally),
         common=None if tally.checked or common == history.checks.common else common,
+        dealing=tally.dealing,
     )
 
 

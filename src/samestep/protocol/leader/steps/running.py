@@ -53,7 +53,8 @@ class Running:
         self._audits = Audits(term, view)
         self._stopping = Stopping(term, view)
         self._admitting = self._nears_stop = False
-        self._tally = self._last_tally = Tally(view.number, view.start)
+        term.next_dealing()
+        self._tally = self._last_tally = Tally(term.dealing, view.start)
         self._misfit: Heartbeat | None = None  # The first that has one.
         self._other_retry: ExitOrder | None = None  # Likewise.
         self._witness: int | None = None
@@ -129,13 +130,13 @@ class Running:
             if message.start is not None:
                 self._agreement.hear(message.machine, message.start)
         if vote is not None:
-            if vote.findings.lost and vote.view == self._view.number:
+            if vote.findings.lost and vote.dealing == self._term.dealing:
                 policy = self._term.roster.policy
                 lost = carried.check_restore(self._term.history, policy, vote.findings)
                 self._term.lacks.update(lost if policy.replay_from is not None else ())
             self._tally.add(vote)
             if isinstance(message, Heartbeat) and self._tally.unlisted.intersection(vote.listers):
-                self._term.port.send(message.machine.id, ListAgain(vote.view, self._tally.step))
+                self._term.port.send(message.machine.id, ListAgain(vote.dealing, self._tally.step))
         is_urgent = self._may_admit or bool(self._monitor.fault) or self._has_lost_keeper
         is_urgent |= self._misfit is not None or self._other_retry is not None
         return (vote is not None and self._all_voted) or is_urgent
@@ -236,6 +237,7 @@ class Running:
         Opens the next step, or ends the view if its machines are to change.
         """
         term, cover, step = self._term, self._cover, self._term.directive.step + 1
+        term.committed = self._tally.dealing
         self._learn_from_step()
         cover.roles.step_passed(is_sharded=term.history.sharding is not None)
         term.unbegun = step if step > self._view.ahead else None
@@ -347,7 +349,7 @@ class Running:
         if step == self._self_test_step and term.history.checks.saved:
             self._save_for_self_test(step)
         self._nears_stop = term.stop_requested or step + 1 == until
-        self._last_tally, self._tally = self._tally, Tally(self._view.number, step)
+        self._last_tally, self._tally = self._tally, Tally(term.dealing, step)
         self._opened_serial, self._opened_at = term.directive.serial + 1, term.port.now()
         self._marks = not self._view.shards and survivor.has_unmarked(term, self._cover.following)
         self._counts = entering.counts(term, self._cover, self._view, step)

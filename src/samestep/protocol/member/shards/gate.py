@@ -32,7 +32,7 @@ class Gate:
     ) -> None:
 
         def send(place: int, changes: int) -> None:
-            message = Withholding(layout.view.number, step, layout.place, changes)
+            message = Withholding(layout.dealing, step, layout.place, changes)
             port.network.to_peer(layout.view.machines[place], message)
 
         self._port, self._local_workers, self._room = port, local_workers, room

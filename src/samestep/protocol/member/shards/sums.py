@@ -88,7 +88,7 @@ class Sums:
     ) -> None:
         self._port, self._plans, self._specs, self._exchange = port, plans, specs, exchange
         self._layout = layout = plans.layout
-        self._attempt, self._freed, self._is_closed = (layout.view.number, step), freed, False
+        self._attempt, self._freed, self._is_closed = (layout.dealing, step), freed, False
         # As a sender.
         blocks = tree.cover_all(layout.own_slots, layout.slots, layout.width)
         self._block_of = {slot: block for block in blocks for slot in range(*block)}
