@@ -25,6 +25,9 @@ sys.path.insert(0, str(Path(__file__).parents[1] / "examples"))
 from gpt import GPT
 
 SEED, CLIP, SETTINGS = 7, 1.0, {"lr": 1e-4, "fused": True}
+# With no momentum, every simulated step moves the weights as far. This far, their differences pack
+# no better than real AdamW's at a rate of 3e-4. large_packing.py checks that.
+SIMULATED_SETTINGS = SETTINGS | {"lr": 9e-5, "betas": (0.0, 0.999)}
 MANIFEST = samestep.Manifest.from_counts([1_000_000])
 
 
@@ -63,9 +66,10 @@ class Simulated(torch.autograd.Function):
     @staticmethod
     def backward(context, of_loss):
         (weights, shift, seconds), began = context.given, time.perf_counter()
-        gradient = weights.flatten().roll(shift).view(weights.shape)
+        gradient = weights.flatten().roll(shift)
+        gradient[::64] *= 32  # Normal values alone would pack a little too well.
         time.sleep(max(began + seconds - time.perf_counter(), 0))
-        return of_loss, gradient, None, None
+        return of_loss, gradient.view(weights.shape), None, None
 
 
 def simulated_loss(model, ids, seconds):
@@ -77,7 +81,8 @@ def simulated_loss(model, ids, seconds):
 
 
 def samestep_steps(args, model):
-    optimizer = torch.optim.AdamW(model.parameters(), **SETTINGS)
+    settings = SETTINGS if args.simulate is None else SIMULATED_SETTINGS
+    optimizer = torch.optim.AdamW(model.parameters(), **settings)
     state = {"model": model, "optimizer": optimizer}
     layout = {"slots": args.slots, "steps": args.steps, "balance": args.balance}
     sharding = {"shard": True, "copies": args.copies, "round_sums": args.round_sums}

@@ -25,17 +25,21 @@ HUB = "10.0.0.254"
 class Network:
     """Machines around a bridge. Each link is capped both ways."""
 
-    def __init__(self, stack: ExitStack, machines: int, mbit: int) -> None:
+    def __init__(self, stack: ExitStack, machines: int, mbit: float) -> None:
         self.hub, *self.machines = (self._namespace(stack) for _ in range(machines + 1))
         self._run(self.hub, "ip link add hub up type bridge", f"ip addr add {HUB}/24 dev hub")
         self._run(self.hub, "ip link set lo up")
-        cap = f"root tbf rate {mbit}mbit burst 128k latency 100ms"
         for number, pid in enumerate(self.machines, 1):
             cable = f"ip link add v{number} up master hub type veth peer name eth0 netns {pid}"
-            self._run(self.hub, cable, f"tc qdisc add dev v{number} {cap}")
+            self._run(self.hub, cable)
             self._run(pid, "ip link set lo up", "ip link set eth0 up")
             self._run(pid, f"ip addr add 10.0.0.{number}/24 dev eth0")
-            self._run(pid, f"tc qdisc add dev eth0 {cap}")
+            self.cap(number - 1, mbit)
+
+    def cap(self, index: int, mbit: float) -> None:
+        cap = f"root tbf rate {mbit:.1f}mbit burst 128k latency 100ms"
+        self._run(self.hub, f"tc qdisc replace dev v{index + 1} {cap}")
+        self._run(self.machines[index], f"tc qdisc replace dev eth0 {cap}")
 
     def _namespace(self, stack: ExitStack) -> int:
         holder = stack.enter_context(
