@@ -63,7 +63,7 @@ class Job:
         self.loop, self._numbers, self.running = loop, count(1), []
         self.agents = [Agent(loop, number) for number in range(MACHINES)]
 
-    def enter(self, machines, slots):
+    def enter(self, machines, slots, peers=()):
         """`machines` is a count of the job's own, or a list."""
         if isinstance(machines, int):
             machines = [agent.machine for agent in self.agents[:machines]]
@@ -73,7 +73,7 @@ class Job:
         self.routing = teams.Routing()
         for agent in self.agents:
             agent.troubles.clear()
-            agent.path.stripes.reset(len(machines))
+            agent.path.stripes.enter(len(machines), peers)
             agent.path.move_to(number, 0)
         self.loop.run_until_complete(asyncio.sleep(0))  # The agents review their links.
 
@@ -462,6 +462,30 @@ def test_an_early_chunk_may_be_larger_than_64_mib(job, monkeypatch):
     job.until(lambda: job.agents[1].troubles or len(job.results) == 2)
     assert not job.agents[1].troubles
     check(job, 2, expected("sum", leaves))
+
+
+def test_connections_outlive_a_view_that_ends_within_a_sum(job, monkeypatch):
+    def connections():
+        return {x.number for each in job.agents for x in each.path.stripes._stripes.values()}
+
+    leaves = [np.full(4 << 20, leaf + 1, np.float32) for leaf in range(3)]
+    for agent in job.agents:  # Each peer gets one connection.
+        monkeypatch.setattr(agent.path.stripes, "measure", lambda: None)
+        agent.path.stripes._fast = False
+    ids, made = [agent.machine.id for agent in job.agents[:3]], []
+    job.enter(3, 3)
+    for place in range(3):
+        job.start(place, spec_of("sum", leaves), [-leaf for leaf in leaves])
+    job.until(lambda: len(connections()) == 6)
+    for peers in ids, ids[:2]:
+        made.append(connections())
+        job.cancel()
+        job.enter(3, 3, peers)
+        kept = connections()
+        assert kept <= made[-1] and len(kept) == 2 * len(peers)
+        for place in range(3):
+            job.start(place, spec_of("sum", leaves), leaves)
+        check(job, 3, expected("sum", leaves))
 
 
 def test_a_connection_that_has_failed_is_dialled_again_in_the_same_view(job):

@@ -74,7 +74,22 @@ def test_a_peer_is_redialled_by_name_off_the_loop_and_found_when_it_appears(monk
     assert threading.current_thread() not in askers[1:]
 
 
-def test_a_new_view_keeps_no_connection_though_it_looks_sound():
+@pytest.mark.parametrize(
+    ("second_view", "is_kept"),
+    [
+        ({"planned": True}, True),
+        ({"machines": (1, 2)}, True),
+        ({}, False),  # Nothing else explains the fault.
+        ({"planned": True, "start": 5}, False),
+        ({"planned": True, "number": 3}, False),
+        ({"planned": True, "behind": (1,)}, False),
+        ({"planned": True, "behind": (2,)}, False),
+        ({"planned": True, "machines": (1, 3)}, False),
+    ],
+)
+def test_a_connection_that_looks_sound_is_kept_only_if_it_cannot_have_ended_the_view(
+    second_view, is_kept
+):
     async def main():
         loop, links = asyncio.get_running_loop(), asyncio.Queue()
 
@@ -82,20 +97,33 @@ def test_a_new_view_keeps_no_connection_though_it_looks_sound():
             if isinstance(message, FetchSoon):
                 links.put_nowait(link)
 
+        def enter(number=2, machines=(1, 2, 3), start=6, **rest):
+            seated = tuple(Machine(each, address, 1, "") for each in machines)
+            network.enter(
+                View(number, seated, start, StateSource.LIVE, None, (), (), (), "", 0, **rest)
+            )
+
+        async def send():
+            network.to_peer(Machine(2, address, 1, ""), FetchSoon(1))
+            return await asyncio.wait_for(links.get(), 60)
+
         network = TcpNetwork(loop, [], b"secret", "127.0.0.1:0", Policy(2), Mock())
-        network.connect(Mock(), Mock(), Mock())
+        network.connect(Mock(), Mock(id=1), Mock())
         with Endpoint(loop, b"secret", BetweenAgents, hear, print).listen("127.0.0.1:0") as server:
-            peer, used = Machine(2, f"127.0.0.1:{server.getsockname()[1]}", 1, ""), []
-            for number in 1, 2:
-                network.enter(View(number, (peer,), 0, StateSource.FRESH, None, (), (), (), "", 0))
-                for _ in range(2):
-                    network.to_peer(peer, FetchSoon(1))
-                    used.append(await asyncio.wait_for(links.get(), 60))
+            address = f"127.0.0.1:{server.getsockname()[1]}"
+            enter(1, start=5)
+            used = [await send(), await send()]
+            enter(**second_view)
+            used += [await send(), await send()]
+            for number in 3, 4:  # The first of these has no use for the connection.
+                enter(number, start=10 + number, planned=True)
+            used.append(await send())
         network.close()
         return used
 
-    first, second, third, fourth = asyncio.run(main())
-    assert first is second is not third is fourth
+    first, second, third, fourth, last = asyncio.run(main())
+    assert first is second and third is fourth is not last
+    assert (second is third) == is_kept
 
 
 @pytest.mark.parametrize(("way_is_open", "least_looks"), [(False, 20), (True, 60)])

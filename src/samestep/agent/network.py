@@ -27,6 +27,7 @@ from samestep.core.messages.following import Piece
 from samestep.core.messages.peers import BetweenAgents, FromPeer, Greeting
 from samestep.core.messages.saving import CopyPart
 from samestep.core.seats import Seats
+from samestep.protocol.lasting_links import lasting_peers
 from samestep.protocol.member.member import NOTHING, Member
 from samestep.transport.handshake import version_refusal
 from samestep.transport.link import Link
@@ -53,6 +54,8 @@ class TcpNetwork:
         self._leader = "".join(coordinators[:1])
         self._unanswered = 0
         self._links: dict[tuple[int, bool], Link] = {}  # By agent id, and whether it carries state.
+        self._used: set[tuple[int, bool]] = set()  # Those that the current view has sent on.
+        self._view: View | None = None
         self._peers: dict[Link, Machine] = {}
         self._greeted: set[Link] = set()
         self._endpoint = Endpoint(
@@ -125,6 +128,7 @@ class TcpNetwork:
         self, machine: Machine, message: FromPeer | Directive, payload: Bytes | None = None
     ) -> None:
         key = machine.id, isinstance(message, BlockPart | Piece | CopyPart)
+        self._used.add(key)
         link = self._links.get(key)
         if link is None:
             link = self._links[key] = self._endpoint.dial(machine.address)
@@ -133,11 +137,14 @@ class TcpNetwork:
         link.send(message, None if payload is None else payload.data)
 
     def enter(self, view: View) -> None:
-        """No connection is kept, since the last view may have ended for one that moved nothing."""
-        self._stripes.reset(len(view.machines))
-        for link in self._peers:
-            link.close()
-        self._links, self._peers = {}, {}
+        """Routes change with the machines, so a connection that a view has not used goes too."""
+        peers, self._view = lasting_peers(self._view, view, self._me), view
+        self._stripes.enter(len(view.machines), peers)
+        for key, link in [*self._links.items()]:
+            if not (key in self._used and key[0] in peers):
+                del self._links[key], self._peers[link]
+                link.close()
+        self._used = set()
 
     def _from_leader(self, address: str, message: FromLeader | Seats) -> None:
         if isinstance(message, Seats):

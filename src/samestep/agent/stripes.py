@@ -13,7 +13,7 @@ import socket
 import threading
 from asyncio import AbstractEventLoop
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import count
@@ -50,6 +50,7 @@ class _Stripe:
     flow: Flow = field(default_factory=Flow)  # As of the last measurement.
     limit: float = 0
     leaves_host: bool = False
+    is_used: bool = True  # Whether the current view has sent on it.
 
 
 class Stripes:
@@ -76,13 +77,15 @@ class Stripes:
         self._shares: dict[int, float] = {}
         self._dealt: Counter[tuple[bool, int]] = Counter()
 
-    def reset(self, machines: int) -> None:
-        """Closes every outgoing connection, and so drops all that has yet to be sent."""
-        for stripe in self._stripes.values():
-            self._close(stripe)
-        self._stripes, self._dialling, self._shares = {}, {}, {}
+    def enter(self, machines: int, peers: Container[int] = ()) -> None:
+        """Closes every outgoing connection but those to `peers` that the last view has used."""
         most = min(max(_MOST_LINKS // machines, 1), _MOST_STRIPES)
-        self.count = 1 << most.bit_length() - 1
+        self.count, self._shares = 1 << most.bit_length() - 1, {}
+        for (agent, index, stripes), stripe in [*self._stripes.items()]:
+            if not (stripe.is_used and agent in peers and stripes in (1, self.count)):
+                self._dialling.pop(stripe.link, None)
+                self._close(self._stripes.pop((agent, index, stripes)))
+            stripe.is_used = False
 
     def sender(self, me: int, machine: Machine, index: int) -> "_data_path.Sender":
         """A sender that can be used at once. It connects and authenticates in the background."""
@@ -95,6 +98,7 @@ class Stripes:
             link.send(Greeting(machine.id, (index, stripes), me))
             stripe = _Stripe(machine, number, sender, link)
             self._stripes[key] = self._dialling[link] = stripe
+        self._stripes[key].is_used = True
         return self._stripes[key].sender
 
     def expect(self, sizes: Iterable[tuple[int, int]]) -> None:
