@@ -6,20 +6,23 @@ import ml_dtypes
 import numpy as np
 import pytest
 
-from samestep.core.entries import Machine, Policy, Sharding, StateSource, Stock, View
+from samestep.core.blocks import BLOCK_BYTES
+from samestep.core.entries import Footprint, Machine, Policy, Sharding, StateSource, Stock, View
 from samestep.core.reduce import tree
 from samestep.core.reduce.arithmetic import DTYPE_CODES
 from samestep.core.reduce.spec import Spec
-from samestep.core.shards.budget import Budget, Load, Sizes
+from samestep.core.shards.budget import Sizes, plan
 from samestep.core.shards.placement import holders, place
 from samestep.core.shards.turns import in_turns
 from samestep.protocol.layout import MachineLayout
 from samestep.protocol.member.dealer import Dealer
+from samestep.protocol.member.shards.sums import IN_FLIGHT_BYTES
 from samestep.protocol.shared_slots import _in_proportion
 from samestep.transport.memory import Pool, region_of
 from samestep.worker.body.subtrees import Subtrees
 
 BFLOAT16 = np.dtype(ml_dtypes.bfloat16)
+LENGTHS, MEMORY = (1_600_000_000 // 760,) * 760, int(15.68 * 2**30)
 
 
 def sizes_of(length, *, rounds):
@@ -75,35 +78,47 @@ def test_a_stack_is_what_a_worker_really_takes(width, rounds):
     assert len(sent) == pieces
 
 
+def large_target(pool, placement, stock=(), *, rounds=True):
+    """Its budget, and all that the fullest machine may then hold beside the program's own."""
+    sharding = Sharding(1, LENGTHS, bytes([DTYPE_CODES[BFLOAT16]] * len(LENGTHS)), 3, rounds)
+    sizes = Sizes.of(sharding)
+    footprint = Footprint(sizes.leaf, 6 * sizes.leaf, *sizes, 6 * sizes.leaf)
+    budget = plan(sharding, footprint, placement, stock, tuple(pool), 288, balance=True)
+    has = {x: set() for x in pool} | {x.machine: set(x.pieces) for x in stock if x.machine in pool}
+    for piece, places in enumerate(holders(placement)):
+        for each in places:
+            has[pool[each]].add(piece)
+    pieces = max(map(len, has.values())) * footprint.state / len(LENGTHS)
+    assert budget.errands >= sizes.leaf / len(pool) + 3 * budget.batch + 8 * BLOCK_BYTES - 1
+    accounts = budget.sending + budget.owning + budget.errands
+    return budget, sizes.leaf + pieces + accounts + 2 * IN_FLIGHT_BYTES
+
+
 @pytest.mark.parametrize("rounds", [False, True])
 def test_the_large_target_fits_at_every_size(rounds):
-    sizes, memory = sizes_of(1_600_000_000, rounds=rounds), int(15.6 * 2**30)
     for machines in range(15, 33):
-        budget = Budget(memory, sizes.leaf, 6 * sizes.leaf, sizes, 3, 288, machines, 1)
-        held = sizes.leaf + budget.share(budget.state) + sum(budget.rooms(budget.width))
-        assert held < memory - 2 * 2**30
-        assert budget.width == 4 or not rounds or machines < 21
+        pool = [Machine(at, "", 1, "", memory=MEMORY) for at in range(machines)]
+        budget, held = large_target(pool, place(dict(enumerate(pool)), 3, LENGTHS), rounds=rounds)
+        assert held < MEMORY - 2 * 2**30
+        assert budget.width == 4 or not rounds or machines < 22
 
 
 def test_the_fullest_machine_of_the_large_target_has_room_through_churn_and_saves():
     """Each change is planned for in its first step, when the pieces that leave are still there."""
-    sizes, memory, lengths = sizes_of(1_600_000_000, rounds=True), int(15.68 * 2**30), [1] * 760
     draws, pool, before, had, widths = random.Random(0), [], None, {}, set()
     for turn, size in enumerate([15, 32, 31, 25, 26, 15, 16, 24, 23, 22, 30, 20, 32, 32]):
         pool = draws.sample(pool, min(size, len(pool)))
-        pool += [Machine(100 * turn + at, "", 1, "") for at in range(size - len(pool))]
-        placement = place(dict(enumerate(pool)), 3, lengths, before, had)
-        has = {x: set() for x in pool}
+        pool += [Machine(100 * turn + x, "", 1, "", memory=MEMORY) for x in range(size - len(pool))]
+        placement = place(dict(enumerate(pool)), 3, LENGTHS, before, had)
+        stock = tuple(Stock(x, tuple(pieces)) for x, pieces in had.items())
+        budget, held = large_target(pool, placement, stock)
+        assert held <= MEMORY * 5 / 6 + 9
+        assert held + budget.kept <= MEMORY * 8 / 9 + 9
+        assert budget.kept > 700 << 20  # The embedding's gradient, and those of a few layers.
+        before, had = (placement, pool), {x: set() for x in pool}
         for piece, places in enumerate(holders(placement)):
             for each in places:
-                has[pool[each]].add(piece)
-        stock = [Stock(x, tuple(pieces)) for x, pieces in had.items()]
-        load = Load.of(lengths, placement, pool, stock)
-        budget = Budget(memory, sizes.leaf, 6 * sizes.leaf, sizes, 3, 288, size, 1, load)
-        pieces = max(len(has[x] | had.get(x, set())) for x in pool) * budget.state / len(lengths)
-        saving = sizes.leaf / size + 3 * budget.batch
-        assert sizes.leaf + pieces + saving + sum(budget.rooms(budget.width)) <= memory * 5 / 6 + 9
-        before, had = (placement, pool), has
+                had[pool[each]].add(piece)
         widths.add(budget.width)
     assert widths == {2, 4}
 

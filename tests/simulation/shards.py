@@ -10,7 +10,15 @@ import numpy as np
 from msgspec.structs import replace
 
 from samestep.core.blocks import block_of
-from samestep.core.entries import Checkpoint, Commit, Machine, Sharding, StateSource, View
+from samestep.core.entries import (
+    Checkpoint,
+    Commit,
+    Footprint,
+    Machine,
+    Sharding,
+    StateSource,
+    View,
+)
 from samestep.core.errors import DataError
 from samestep.core.messages.agents import Action
 from samestep.core.messages.saving import Saved, digest_of_pieces
@@ -30,6 +38,7 @@ from samestep.core.messages.workers import Admit, Committed, Contribution, Donat
 from samestep.core.order.steps import slots_at
 from samestep.core.reduce.arithmetic import DTYPE_CODES, checksum
 from samestep.core.reduce.spec import Spec
+from samestep.core.shards.budget import Load
 from samestep.core.shards.ends import HEAD, Ends
 from samestep.core.shards.specs import GROUP, NORM, NORM_CALL, UPDATE_CALL, Specs
 from samestep.protocol.member.shards import moves, sums
@@ -44,6 +53,8 @@ from .world import require
 
 LENGTHS, PIECE_BYTES = (200, 200, 3, 640, 200), 800
 DTYPES = bytes([DTYPE_CODES[np.dtype("f4")]] * len(LENGTHS))
+# It names no least need, so that no memory is refused, however small.
+FOOTPRINT = Footprint(0, 0, 0, 0, PIECE_BYTES * len(LENGTHS))
 
 
 @cache
@@ -102,7 +113,7 @@ class ShardedWorker(Worker):
         referee = self.job.referee
         match message:
             case Admit():
-                self._say(Declared(self.job.specs.sharding, PIECE_BYTES * len(LENGTHS)))
+                self._say(Declared(self.job.specs.sharding, FOOTPRINT.thawed, FOOTPRINT))
                 self._new = []
             case Build(piece):
                 require(self.step == 0, f"{self.address} built piece {piece} anew")
@@ -213,7 +224,7 @@ class ShardDisk(BlockDisk):
 
         blocks, context = [], self.member.context
         if context.pieces.specs is not None and pieces[1:]:
-            room = context.pieces.costs(context.view, max(context.directive.slots, 1)).batch
+            room = context.pieces.budget.batch
             require(sum(map(len, pieces)) <= room, "a save holds more pieces than can be copied")
         self._write(Saved(0, step, 0), write, lambda saved: then(tuple(blocks), saved.error))
 
@@ -268,8 +279,10 @@ class ShardedAgent(Agent):
                 require(layout.width, "a replay ignores the machines' memory")
             if context.pieces.specs is not None:
                 part = sum(LENGTHS[piece] for piece in held) / sum(LENGTHS)
-                planned = context.pieces.costs(context.view, 1).load.held
-                require(part <= planned, f"{self.address} has more pieces than it has room for")
+                view = context.view
+                stock = view.shards.stock if view.shards and context.step == view.start else ()
+                load = Load.of(LENGTHS, context.pieces.placement, layout.view.machines, stock)
+                require(part <= load.held, f"{self.address} has more pieces than it has room for")
         super()._note_vote()
 
 

@@ -31,7 +31,8 @@ def disks():
 class SizedAgent(ChurnAgent):
     def from_worker(self, worker, message, *data):
         if isinstance(message, Declared):
-            footprint = Footprint(GRADIENT, message.state_bytes, GRADIENT, GRADIENT)
+            state = message.footprint.thawed
+            footprint = Footprint(GRADIENT, state, GRADIENT, GRADIENT, state)
             message = replace(message, footprint=footprint)
         super().from_worker(worker, message, *data)
 

@@ -174,12 +174,13 @@ class Sharding(Record, frozen=True):
 
 
 class Footprint(Record, frozen=True, order=True):
-    """A sharded job's bytes, less those of frozen weights' pieces. See `core.shards.room`."""
+    """A sharded job's bytes, less those of frozen weights' pieces. See `core.shards.budget`."""
 
     weights: int  # With the frozen ones.
     state: int
     gradient: int
     partial_sum: int
+    thawed: int = 0  # The state, were nothing frozen. Up to version 0.6 it was not recorded.
 
 
 class Placement(Record, frozen=True):
@@ -206,6 +207,7 @@ class Budget(Record, frozen=True):
     owning: int  # For subtrees on their way here, and for its own pieces' sums so far.
     errands: int  # For a newcomer's or a checkpoint's blocks, and copies of pieces being saved.
     kept: int  # For each worker's stretch of kept pages.
+    batch: int  # How much of the pieces one write to a checkpoint may take. It is in `errands`.
 
 
 class Shards(Record, frozen=True):

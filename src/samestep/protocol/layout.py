@@ -5,15 +5,16 @@ there it is the index among the others, the *contributors*.
 """
 
 from collections.abc import Collection, Iterable
-from functools import cached_property
+from functools import cached_property, lru_cache
 from itertools import accumulate, chain, islice, zip_longest
 
 from msgspec.structs import replace
 
-from samestep.core.entries import Machine, Policy, View
+from samestep.core.entries import Machine, Placement, Policy, Sharding, View
 from samestep.core.reduce import tree
 from samestep.core.reduce.teams import FEW_HOPS, Schedule
 from samestep.core.reduce.tree import Spans
+from samestep.core.shards.placement import place
 from samestep.core.shards.turns import in_turns
 from samestep.protocol.shared_slots import shared_slots
 
@@ -83,6 +84,20 @@ def possible_holders(view: View) -> dict[int, Machine]:
     pairs = zip(view.machines, ranks_by_place(view), strict=True)
     found = enumerate(pair for pair in pairs if pair[0].id not in view.behind)
     return {place: machine for place, (machine, ranks) in found if [*ranks] != [view.survivor]}
+
+
+def placement_of(view: View, sharding: Sharding) -> Placement:
+    """A view of step 0 has none, since the leader did not know how the program cuts its state."""
+    if view.shards is not None:
+        return view.shards.placement
+    return _first_placement((*possible_holders(view).items(),), sharding.copies, sharding.lengths)
+
+
+@lru_cache(maxsize=2)
+def _first_placement(
+    seats: tuple[tuple[int, Machine], ...], copies: int, lengths: tuple[int, ...]
+) -> Placement:
+    return place(dict(seats), copies, lengths)
 
 
 def slots_by_rank(slots: int, world_size: int, ranks: range, without: int | None = None) -> Spans:

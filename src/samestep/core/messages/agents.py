@@ -12,7 +12,17 @@ from msgspec import field
 from msgspec.structs import replace
 
 from samestep.core.common import Showing, Shown
-from samestep.core.entries import LateMetrics, Machine, Policy, Record, Run, Start, Timing, View
+from samestep.core.entries import (
+    Budget,
+    LateMetrics,
+    Machine,
+    Policy,
+    Record,
+    Run,
+    Start,
+    Timing,
+    View,
+)
 from samestep.core.errors import Cause, Exit
 from samestep.core.keepers import Keepers
 from samestep.core.messages.audits import Audit, Report
@@ -104,6 +114,7 @@ class Directive(Record, frozen=True, tag=True):
     voids: int = 0  # Whenever this rises, likewise. See `AuditRecord`.
     audit: Audit | None = None
     self_test: bool = False  # See `Go`.
+    budget: Budget | None = None  # In a sharded job, once the ledger has its sizes.
     # Numbers the way in which the slots are dealt. It rises with each view, and holds the term.
     dealing: int = 0  # Zero until this leader has dealt.
     committed: int = 0  # The dealing under which the step before has passed.

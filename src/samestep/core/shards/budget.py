@@ -2,21 +2,33 @@
 
 A subtree of many slots is one vector to send, but needs a stack of vectors while it is added up.
 So the memory sets the *width*, the most slots that a machine adds before their sum leaves. See
-journal/streaming-gradients.md and journal/sharded-memory.md.
+journal/one-budget.md.
 """
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, replace
+from functools import lru_cache
 from typing import NamedTuple
 
-from samestep.core.entries import Machine, Placement, Sharding, Stock
-from samestep.core.reduce import arithmetic
+from samestep.core.blocks import BLOCK_BYTES
+from samestep.core.entries import Budget, Footprint, Machine, Placement, Sharding, Stock
+from samestep.core.reduce import arithmetic, tree
+from samestep.core.shards.mending import FULLEST
 from samestep.core.shards.placement import holders
+from samestep.core.shards.room import Crew
 
-_USABLE = 5 / 6  # The rest is for the libraries, the activations and a tensor's own gradient.
-_SLACK = 1 / 20  # Of what is usable and not needed, so much is left alone all the same.
+# Parts of a machine's memory.
+_PROGRAM = 1 / 9  # For the libraries and the activations.
+_KEPT = 1 / 18  # For the stretches that autograd's gradients come from.
+_SLACK = 1 / 20  # Of what is not needed, so much is left alone all the same.
+_LEAST_BATCH = 1 / 128
+
 _BATCHES = 3  # One that is being written, its copy in an upload, and one behind a disk that hangs.
+_LENT_BYTES = 8 * BLOCK_BYTES  # What a donor has read for newcomers, and not yet sent.
+_BUFFER_BYTES = 128 << 20  # The data threads' coded copies of what is in flight, both ways.
+_SMALL = 16  # With a small model, those two are no more than this part of its weights.
+_AMPLE = 1 << 60
 _DTYPES = list(arithmetic.DTYPES.values())
 
 
@@ -68,13 +80,80 @@ class Load(NamedTuple):
         return Load(most / sum(lengths), max(owned.values()) / sum(lengths))
 
 
+@lru_cache(maxsize=4)
+def plan(
+    sharding: Sharding,
+    footprint: Footprint | None,
+    placement: Placement,
+    stock: tuple[Stock, ...],
+    machines: tuple[Machine, ...],
+    slots: int,
+    *,
+    balance: bool,
+) -> Budget:
+    """One budget for all `machines`: it suits the smallest, were that also the fullest.
+
+    It leaves room for every weight to be trained, since a program may thaw one at any step.
+    """
+    memory, sizes = least_memory(machines), Sizes.of(sharding)
+    state, workers = footprint.thawed if footprint else 0, max(x.workers for x in machines)
+    load = Load.of(sharding.lengths, placement, machines, stock)
+    shape = sharding.copies, max(slots, 1), len(machines), workers
+    costs = _Costs(memory, sizes.leaf, state, sizes, *shape, load)
+    # Without `balance` each rank adds up its whole run of slots, whatever that takes.
+    width = costs.width if balance else costs.slots
+    return Budget(width, *costs.rooms(width), costs.errands, kept(memory, workers), costs.batch)
+
+
+def least_memory(machines: Iterable[Machine]) -> int:
+    return min(each.memory or _AMPLE for each in machines)
+
+
+def kept(memory: int, workers: int) -> int:
+    """As in `Budget`. A worker must know it before the first step, and cannot change it."""
+    return int(memory * _KEPT) // workers
+
+
 def least_batch(memory: int) -> int:
-    """See `Budget.batch`."""
-    return memory // 128
+    """As in `Budget`."""
+    return int(memory * _LEAST_BATCH)
+
+
+def shortfall(footprint: Footprint, copies: int, crew: Crew, memory: int) -> str:
+    """What a machine with this much memory lacks, to follow "has". Empty if the job may fit.
+
+    Linux would kill the job without saying why. This counts only what every step needs at once.
+    """
+    weights, gradient = footprint.weights, Sizes(footprint.gradient, footprint.partial_sum)
+    shape = copies, crew.slots, crew.machines, crew.workers
+    costs = _Costs(memory, weights, footprint.state, gradient, *shape)
+
+    def held(size: int) -> int:
+        return min(int(FULLEST * costs.share(size)), size)
+
+    runs = (tree.cut(crew.slots, crew.world_size, rank) for rank in range(crew.world_size))
+    subtrees = (b - a for run in runs for a, b in tree.cover(run.start, run.stop, crew.slots))
+    width = 1 if crew.balance else max(subtrees) * crew.workers
+    share, ending = held(footprint.state), gradient.leaf + held(gradient.leaf)
+    adding, private = costs.adding(width), weights * crew.workers
+    if (needed := private + share + max(adding, ending)) <= memory:
+        return ""
+    remedies = ["more machines", "fewer `copies`"] * (private + gradient.leaf < memory)
+    if adding > ending:
+        remedies += ["`balance`"] * (costs.sending(width) > costs.sending(1))
+        remedies += ["`round_sums`"] * (gradient.node > gradient.leaf)
+    remedies += ["fewer workers"] * (crew.workers > 1)
+    return (
+        f"{_shown(memory)} of memory, and the job needs at least {_shown(needed)}: "
+        f"{_shown(private)} for the weights, {_shown(share)} for "
+        f"{min(copies, crew.machines)}/{crew.machines} of the sharded state, and first "
+        f"{_shown(adding)} for partial sums, then {_shown(ending)} for the sums and the new "
+        f"weights. Use {', '.join([*remedies, 'or '] if remedies else [])}machines with more memory"
+    )
 
 
 @dataclass(frozen=True)
-class Budget:
+class _Costs:
     """For each of `machines` that have so many `workers`. Sizes are in bytes."""
 
     memory: int
@@ -89,6 +168,8 @@ class Budget:
 
     def share(self, size: int) -> int:
         """What a machine has of something that lies with the holders."""
+        if self.load:
+            return int(size * self.load.held)
         return size * min(self.copies, self.machines) // self.machines
 
     def sending(self, width: int) -> int:
@@ -103,17 +184,23 @@ class Budget:
         stack = self.gradient.node * _log(self.slots // width)
         return int(stack * self.load.owned) if self.load else stack // self.machines
 
+    def adding(self, width: int) -> int:
+        return self.sending(width) + self.owning(width)
+
     @property
     def batch(self) -> int:
-        """How much of the pieces one write to a checkpoint may take. An update copies those."""
-        ample = self._unfixed - 2 * self._adding(self.slots)
+        ample = self._unfixed - 2 * self.adding(self.slots)
         return max(least_batch(self.memory), ample // _BATCHES)
+
+    @property
+    def errands(self) -> int:
+        return self._lent + _BATCHES * self.batch
 
     @property
     def width(self) -> int:
         """The widest that fits, or else the narrowest that saves any memory."""
         least, width = 1 << _log(self.workers), 1 << _log(self.slots)
-        while self.sending(width) > self.sending(least) and self._adding(width) > self._free:
+        while self.sending(width) > self.sending(least) and self.adding(width) > self._free:
             width //= 2
         # Two 16-bit leaves are no more to send than their float32 sum.
         return least if width == 2 and self.gradient.node > self.gradient.leaf else width
@@ -123,18 +210,20 @@ class Budget:
 
         An owner's room only limits what it takes out of turn, so a fuller one gets no more.
         """
-        spare = max(self._free - self._adding(width) - int(self.memory * _SLACK), 0) // 2
+        spare = max(self._free - self.adding(width) - int(self.memory * _SLACK), 0) // 2
         return self.sending(width) + spare, replace(self, load=None).owning(width) + spare
 
-    def _adding(self, width: int) -> int:
-        return self.sending(width) + self.owning(width)
+    @property
+    def _lent(self) -> int:
+        """A checkpoint's share of the weights, and a donor's blocks."""
+        return self.weights // self.machines + min(_LENT_BYTES, self.weights // _SMALL)
 
     @property
     def _unfixed(self) -> int:
-        """What the weights, a checkpoint's share of them, and the pieces leave."""
-        pieces = int(self.state * self.load.held) if self.load else self.share(self.state)
-        weights = self.weights * self.workers + self.weights // self.machines
-        return int(self.memory * _USABLE) - weights - pieces
+        """What is left for the partial sums, and for copies of the pieces that are being saved."""
+        buffers = min(_BUFFER_BYTES, self.weights // _SMALL)
+        fixed = self.weights * self.workers + self.share(self.state) + self._lent + buffers
+        return int(self.memory * (1 - _PROGRAM - _KEPT)) - fixed
 
     @property
     def _free(self) -> int:
@@ -143,3 +232,7 @@ class Budget:
 
 def _log(number: int) -> int:
     return max(number.bit_length() - 1, 0)
+
+
+def _shown(size: int) -> str:
+    return f"{size / 2**30:.1f} GiB" if size >= 2**30 else f"{size / 2**20:.1f} MiB"

@@ -30,7 +30,8 @@ class Context:
         self.loose_inputs = LooseInputs()
         self.barriers = Barriers(port, self.local_workers, lambda: self.directive.step)
         self.rows = RowRelay(port, self.local_workers)
-        self.pieces, self.swarm = Pieces(), Swarm(port, me)
+        self.pieces = Pieces(self.local_workers, lambda: self.directive)
+        self.swarm = Swarm(port, me)
 
         # Only `directives.py` changes these, when it hears from the leader.
         self.view: View | None = None

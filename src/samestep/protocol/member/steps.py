@@ -12,7 +12,7 @@ from samestep.core.messages.workers import Committed
 from samestep.core.reduce.spec import Name
 from samestep.protocol.agreement import READ_ALIKE
 from samestep.protocol.halt import MustHalt
-from samestep.protocol.layout import MachineLayout, among_contributors, contributors
+from samestep.protocol.layout import MachineLayout, contributors
 from samestep.protocol.member.assignments import WouldRepeat
 from samestep.protocol.member.attempt import Attempt
 from samestep.protocol.member.backlog import Backlog
@@ -300,9 +300,7 @@ class Steps:
         directive, pieces = self._context.directive, self._context.pieces
         start = self._context.local_workers.start
         stands_in = view.survivor is not None and self._context.step < view.ahead
-        streams = directive.counts is not None or bool(stands_in and start and start.balance)
-        pieces.work = among_contributors(view, directive.following), directive.slots, streams
-        if not streams:
+        if directive.counts is None and not (stands_in and start and start.balance):
             return 0
         if pieces.specs is not None:
             return pieces.budget.width

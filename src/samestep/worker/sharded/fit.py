@@ -2,8 +2,8 @@
 
 from samestep.core.entries import Footprint
 from samestep.core.errors import UsageError
-from samestep.core.shards.budget import Sizes
-from samestep.core.shards.room import Crew, shortfall
+from samestep.core.shards.budget import Sizes, shortfall
+from samestep.core.shards.room import Crew
 from samestep.system.memory_limit import memory_limit
 from samestep.worker.sharded.holder import Holder
 from samestep.worker.sharded.weights import Weights
@@ -12,10 +12,7 @@ _AMPLE = 32  # With so many times the weights, the state is not worth measuring.
 
 
 def require_room(weights: Weights, holder: Holder, crew: Crew) -> tuple[int, Footprint | None]:
-    """Returns the bytes of the state with nothing frozen, and what the job needs as it is.
-
-    It measures neither if nothing depends on them.
-    """
+    """Returns what the job needs, unless nothing depends on that."""
     sharding, limit = weights.specs.sharding, memory_limit()
     sizes = Sizes.of(sharding)
     if sizes.leaf * _AMPLE * crew.workers < limit and not crew.balance:
@@ -23,10 +20,10 @@ def require_room(weights: Weights, holder: Holder, crew: Crew) -> tuple[int, Foo
     states, frozen = _state_bytes(weights, holder), weights.frozen
     trained = {at for at, x in enumerate(weights.pieces) if any(y.tensor not in frozen for y in x)}
     state = sum(states[at] for at in trained)
-    footprint = Footprint(sizes.leaf, state, *Sizes.of(sharding, trained))
+    footprint = Footprint(sizes.leaf, state, *Sizes.of(sharding, trained), sum(states))
     if lack := shortfall(footprint, sharding.copies, crew, limit):
         raise UsageError(f"this machine has {lack}")
-    return sum(states), footprint
+    return footprint.thawed, footprint
 
 
 def _state_bytes(weights: Weights, holder: Holder) -> list[int]:

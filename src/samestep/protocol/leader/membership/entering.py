@@ -22,6 +22,7 @@ from msgspec.structs import replace
 from samestep.core.entries import Machine, StateSource, View
 from samestep.core.messages.agents import Heartbeat, Trust
 from samestep.core.roles import Role
+from samestep.core.shards.budget import Sizes
 from samestep.core.shards.turns import in_turns
 from samestep.protocol.layout import keeps_start
 from samestep.protocol.leader.membership import first_rank
@@ -86,8 +87,11 @@ def with_few_donors(term: Term, cover: Cover, view: View) -> View:
 def _resting(term: Term, cover: Cover, view: View) -> set[int]:
     if not (view.needy and view.donors and _deals(cover, view, view.start)):
         return set()
-    room = budget(term.history, view)
-    if room is None or room.rooms(room.width)[0] >= room.sending(room.width) + room.weights:
+    history = term.history
+    if not (history.sharding and (room := budget(history, view, view.start, history.slots))):
+        return set()
+    sizes, each_has = Sizes.of(history.sharding), -(-history.slots // len(view.machines))
+    if room.sending >= sizes.stack(min(room.width, each_has)) + sizes.leaf:
         return set()
     zones = {each.zone for each in view.machines if each.id in view.needy}
     is_local = zones <= {each.zone for each in view.donors}
@@ -103,7 +107,7 @@ def _deals(cover: Cover, view: View, step: int) -> bool:
 
 def best_witness(term: Term, view: View, dealt: Sequence[int]) -> int | None:
     """The id of the machine that has slot 0. Any other would compute that after its own slots."""
-    if (room := budget(term.history, view)) is None:
+    if (room := budget(term.history, view, view.start, sum(dealt))) is None:
         return None
     turns = zip(view.machines, in_turns(dealt, room.width), strict=True)
     return next(machine.id for machine, spans in turns if spans and not spans[0][0])

@@ -5,17 +5,17 @@ from collections.abc import Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
-from samestep.core.entries import Machine, Sharding, Shards, StateSource, Stock, View
+from samestep.core.entries import Budget, Machine, Sharding, Shards, StateSource, Stock, View
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Heartbeat
 from samestep.core.order.steps import slots_at
 from samestep.core.roles import Role
-from samestep.core.shards import room
-from samestep.core.shards.budget import Budget, Load, Sizes
+from samestep.core.shards import budget as budgets
 from samestep.core.shards.placement import holders, place
+from samestep.core.shards.room import Crew
 from samestep.protocol.halt import MustHalt, other_cut
 from samestep.protocol.history import History
-from samestep.protocol.layout import contributors, possible_holders
+from samestep.protocol.layout import contributors, placement_of, possible_holders
 from samestep.protocol.leader.membership.roles import Roles
 
 
@@ -37,7 +37,7 @@ def placed(
     is_needed = view.source is StateSource.LIVE and not are_whole(history, view.start, near)
     heartbeats = heard if is_needed else near
     cut, stock = (sharding.copies, sharding.lengths), _stock(view.start, heartbeats)
-    before = old.shards.placement if old.shards else place(possible_holders(old), *cut)
+    before = placement_of(old, sharding)
     seats = _seats(history, view, heard)
     placement = place(seats, *cut, (before, contributors(old, old.behind)), stock)
     machines = contributors(view, view.behind)
@@ -94,21 +94,21 @@ def shortfall(history: History, machines: Sequence[Machine]) -> str:
     memory = min(each.memory for each in {*machines} & {*view.machines} or machines)
     workers = sum(each.workers for each in machines)
     slots = slots_at(start.settings.slots, history.cursor) or workers
-    crew = room.Crew(workers, len(machines), slots, start.balance)
-    lack = room.shortfall(history.footprint, sharding.copies, crew, memory) if memory else ""
+    crew = Crew(workers, len(machines), slots, start.balance)
+    lack = budgets.shortfall(history.footprint, sharding.copies, crew, memory) if memory else ""
     return lack and f"the sharded state does not fit on {len(machines)}: a machine has {lack}"
 
 
-def budget(history: History, view: View) -> Budget | None:
-    """About what the agents find for the view's first step. None if the sizes are not known."""
-    sizes, sharding, machines = history.footprint, history.sharding, contributors(view, view.behind)
-    memory = min((each.memory for each in machines if each.memory), default=0)
-    if not (sizes and sharding and view.shards and memory):
+def budget(history: History, view: View, step: int, slots: int) -> Budget | None:
+    """The step's budget, if the ledger has the job's sizes. See `Pieces.budget`."""
+    footprint, sharding = history.footprint, history.sharding
+    if not (footprint and footprint.thawed and sharding and history.start):
         return None
-    load = Load.of(sharding.lengths, view.shards.placement, machines, view.shards.stock)
-    shape = sharding.copies, history.slots, len(machines), max(x.workers for x in machines)
-    gradient = Sizes.of(sharding)
-    return Budget(memory, gradient.leaf, sizes.state, gradient, *shape, load)
+    if view.shards is None and step < history.cursor:
+        return None  # The agents have placed the pieces, and may have other `copies` now.
+    stock = view.shards.stock if view.shards and step == view.start else ()
+    layout = placement_of(view, sharding), stock, contributors(view, view.behind)
+    return budgets.plan(sharding, footprint, *layout, slots, balance=history.start.balance)
 
 
 def is_at_risk(history: History, view: View) -> bool:

@@ -444,6 +444,7 @@ class Running:
             all_keep_from=cover.all_keep_from,
             hashes=self._hashes,
             self_test=step == self._self_test_step,
+            budget=shards.budget(history, self._view, step, slots),
             past=replace(
                 history.past,
                 ends_on_older=carried.ends_on_older(history, policy),

@@ -7,20 +7,19 @@ writing does not count until the worker has answered, and is lost if it never do
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from samestep.core.blocks import BLOCK_BYTES, Block
+from samestep.core.blocks import Block
 from samestep.core.entries import Budget, Footprint, Machine, Placement, View
 from samestep.core.errors import Exit
+from samestep.core.messages.agents import Directive
 from samestep.core.messages.shards import Declared, PieceDone, Totals
 from samestep.core.reduce.combine import Bytes
 from samestep.core.shards import placement
-from samestep.core.shards.budget import Budget as Costs
-from samestep.core.shards.budget import Load, Sizes, least_batch
+from samestep.core.shards.budget import plan
 from samestep.core.shards.specs import Specs
 from samestep.protocol.halt import MustHalt, other_cut
-from samestep.protocol.layout import contributors, possible_holders
+from samestep.protocol.layout import contributors, placement_of
+from samestep.protocol.member.local_workers import LocalWorkers
 from samestep.protocol.member.worker import Answered, Worker
-
-_AMPLE = 1 << 60
 
 
 @dataclass(slots=True)
@@ -32,19 +31,17 @@ class Held:
 
 
 class Pieces:
-    def __init__(self) -> None:
+    def __init__(self, workers: LocalWorkers, directive: Callable[[], Directive]) -> None:
+        self._workers, self._directive = workers, directive
         self.specs: Specs | None = None  # Once a worker has declared its `Sharded`.
         self.is_declared = False  # Also if a worker has said that it has none.
-        self._state_bytes = 0
         self.footprint: Footprint | None = None
         self.placement: Placement | None = None
-        self.work: tuple[View, int, bool] | None = None  # Who computes, the slots, if they stream.
         self.owners: dict[int, int] = {}  # By each piece that this machine is to hold, a place.
         self.step = 0
         self.held: dict[int, Held] = {}
         self._writers: dict[int, Worker] = {}
         self._seat: tuple[View, int | None] | None = None
-        self._loads: tuple[Load, Load] | None = None  # In the view's first step, and later.
 
     @property
     def stock(self) -> set[int]:
@@ -61,28 +58,19 @@ class Pieces:
 
     @property
     def budget(self) -> Budget:
-        """Of the step in hand. There is one once `specs` is known and an attempt has begun."""
-        assert self.work is not None
-        view, slots, streams = self.work
-        costs = self.costs(view, max(slots, 1))
-        width = costs.width if streams else costs.slots
-        errands = costs.weights // costs.machines + 3 * costs.batch + 8 * BLOCK_BYTES
-        return Budget(width, *costs.rooms(width), errands, 0)
+        """Of the step in hand, once `specs` is known.
 
-    def costs(self, view: View, slots: int) -> Costs:
-        """With `balance`, every machine of the view finds the same."""
-        assert self.specs is not None
-        load = self._loads and self._loads[self.step != view.start]
-        sharding, machines = self.specs.sharding, view.machines
-        memory, sizes = min(each.memory or _AMPLE for each in machines), Sizes.of(sharding)
-        shape = sharding.copies, slots, len(machines), max(each.workers for each in machines)
-        return Costs(memory, sizes.leaf, self._state_bytes, sizes, *shape, load)
-
-    def batch(self, view: View, slots: int) -> int:
-        """See `Budget.batch`."""
-        if self.specs is None:
-            return least_batch(min(each.memory or _AMPLE for each in view.machines))
-        return self.costs(view, max(slots, 1)).batch
+        It is the leader's. But only a commit tells the leader the sizes, so until then each
+        machine makes the same one by itself.
+        """
+        directive = self._directive()
+        if directive.budget is not None:
+            return directive.budget
+        assert self.specs and self.placement and self._seat
+        view, cut = self._seat[0], (self.specs.sharding, self.footprint, self.placement)
+        stock = view.shards.stock if view.shards and self.step == view.start else ()
+        balance = directive.counts is not None or bool((x := self._workers.start) and x.balance)
+        return plan(*cut, stock, contributors(view, view.behind), directive.slots, balance=balance)
 
     def declare(self, declared: Declared) -> None:
         """Raises `MustHalt` unless the job's state is cut in this way."""
@@ -90,8 +78,7 @@ class Pieces:
         if sharding is None:
             return
         if self.specs is None:
-            self.specs, self._state_bytes = Specs(sharding), declared.state_bytes
-            self.footprint = declared.footprint
+            self.specs, self.footprint = Specs(sharding), declared.footprint
             self._place()
         elif self.specs.sharding != sharding:
             raise MustHalt(Exit.USAGE, "the ranks disagree on the arguments of `Sharded`")
@@ -139,15 +126,9 @@ class Pieces:
         (view, place), sharding = self._seat, self.specs and self.specs.sharding
         self.placement, self.owners = view.shards.placement if view.shards else None, {}
         if sharding and not view.start:
-            machines = possible_holders(view)
-            self.placement = placement.place(machines, sharding.copies, sharding.lengths)
+            self.placement = placement_of(view, sharding)
         elif sharding and (view.shards is None or view.shards.tensors != sharding.tensors):
             raise other_cut(had_one=view.shards is not None)
         if self.placement is not None:
             holders = enumerate(placement.holders(self.placement))
             self.owners = {piece: places[0] for piece, places in holders if place in places}
-        self._loads = None
-        if self.placement is not None and sharding:
-            layout = sharding.lengths, self.placement, contributors(view, view.behind)
-            stock = view.shards.stock if view.shards else ()
-            self._loads = Load.of(*layout, stock), Load.of(*layout, ())

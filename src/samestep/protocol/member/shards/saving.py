@@ -19,6 +19,7 @@ from samestep.core.entries import Placement, View
 from samestep.core.errors import Exit
 from samestep.core.messages.blocks import Label
 from samestep.core.reduce.combine import Bytes
+from samestep.core.shards.budget import least_batch, least_memory
 from samestep.core.shards.placement import holders, holders_of
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.layout import checkpoint_sharers, contributors
@@ -59,7 +60,9 @@ class PieceSaving:
         self._own = context.pieces.owners.keys() & wanted
         self._foreign = deque(piece for piece in wanted if piece not in self._own)
         self._fetching = self._writing = 0
-        self._batch = context.pieces.batch(context.view, context.directive.slots)
+        self._batch = least_batch(least_memory(context.view.machines))
+        if context.pieces.specs or context.directive.budget:
+            self._batch = context.pieces.budget.batch
         self._is_writing_own = False
         self._moved, self._fail, self._plan = moved, fail, context.directive.plan
         self._is_sole = len(holders_of(context.pieces.placement, 0)) == 1
