@@ -18,6 +18,7 @@ from samestep.core.entries import Machine, Placement, Sharding, StateSource, Vie
 from samestep.core.messages.peers import Greeting
 from samestep.core.reduce import arithmetic, schedule, teams
 from samestep.core.reduce.spec import Spec
+from samestep.core.shards.cut import SHORTEST
 from samestep.core.shards.specs import Specs
 from samestep.protocol.layout import MachineLayout
 from samestep.protocol.member.plans import Plans
@@ -656,6 +657,35 @@ def test_chunks_are_compressed_only_for_a_wire_that_is_slower_than_the_coder(
     monkeypatch.setattr(stripes, "flow_of", lambda _: flow)
     links.measure()
     assert links.compresses == compresses
+
+
+@pytest.mark.parametrize("other_host", [False, True])
+def test_a_link_to_another_host_counts_as_slow_until_it_is_measured(job, monkeypatch, other_host):
+    leaves, links = [np.ones(1 << 18, np.float32)] * 2, job.agents[0].path.stripes
+    monkeypatch.setattr(stripes, "leaves_host", lambda _: other_host)
+
+    def connect():
+        job.enter(2, 2)
+        for place in range(2):
+            job.start(place, spec_of("sum", leaves), leaves)
+        check(job, 2, expected("sum", leaves))
+
+    job.enter(2, 2)
+    links.compresses, links._rate = False, 0.0
+    connect()
+    assert (links.compresses, links.link_rate()) == (other_host, 0 if other_host else np.inf)
+    monkeypatch.setattr(stripes, "flow_of", lambda _: Flow(acknowledged_bytes=10**8, wire_s=0.01))
+    links.measure()
+    connect()
+    assert (links.compresses, links.link_rate()) == (False, np.inf)
+
+
+def test_a_small_models_pieces_go_through_the_coder(job):
+    specs, size = Specs(Sharding(1, (SHORTEST,), b"\1", 2)), 2 * SHORTEST
+    job.enter(3, 3)
+    plans = Plans(MachineLayout(job.view, 0, 3), lambda: PLACEMENT)
+    for spec in specs.subtree(0, (1, 2), size), specs.total(0), specs.difference(0, size):
+        assert plans.plan(spec).large
 
 
 @pytest.mark.parametrize("compresses", [False, True])

@@ -8,6 +8,7 @@ further stripe adds to that budget, so more than one is used only on fast links.
 compressed unless the links are faster still.
 """
 
+import math
 import os
 import socket
 import threading
@@ -66,6 +67,7 @@ class Stripes:
     ) -> None:
         self.count = 1  # How many stripes go to each peer.
         self.compresses = self._fast = False
+        self._rate = 0.0  # Until it is measured, a link to another host is taken to be slow.
         self._engine, self._unreachable = engine, unreachable
         self._endpoint = Endpoint(
             loop, secret, Greeting, self._answered, self._unanswered, timeout_s=timeout_s
@@ -122,9 +124,13 @@ class Stripes:
                 # Any amount takes a round trip on the way to its owner, and one on the way back.
                 wire_s = max(wire_s, flow.wire_s - before.wire_s - 2 * flow.round_trip_s)
         if size >= _SAMPLE_BYTES or wire_s >= _SAMPLE_S:
-            self._fast = size > wire_s * (_SLOW if self._fast else _FAST)
+            self._rate = max(size, 1) / wire_s if wire_s else math.inf
+            self._fast = self._rate > (_SLOW if self._fast else _FAST)
             wired = any(stripe.leaves_host for stripe in self._stripes.values())
-            self.compresses = size < wire_s * (_COMPRESSED_BELOW if wired else _WITHIN_HOST_BELOW)
+            self.compresses = self._rate < (_COMPRESSED_BELOW if wired else _WITHIN_HOST_BELOW)
+
+    def link_rate(self) -> float:
+        return self._rate if self.compresses else math.inf
 
     def delays(self) -> dict[int, float]:
         """As of the last measurement."""
@@ -162,6 +168,7 @@ class Stripes:
         stripe = self._dialling.pop(link)
         stripe.socket = link.socket.dup()
         stripe.flow, stripe.leaves_host = flow_of(stripe.socket), leaves_host(stripe.socket)
+        self.compresses |= stripe.leaves_host and not self._rate
         self._limit(stripe)
         self._endpoint.watch(stripe.socket, stripe.machine.address, partial(self._fail, stripe))
         _data_path.connect_sender(stripe.sender, link.ciphers[0], link.detach())

@@ -15,6 +15,7 @@ from samestep.protocol.layout import MachineLayout
 
 _MAX_PLANS = 4096
 LARGE_BYTES = 1 << 20  # Reading and writing less than this takes no longer than waking a thread.
+_PIECE_BYTES = 32 << 10  # Pieces come by the hundred, and only the data threads compress.
 _FRAME_BYTES = 1 << 30
 _WIDEST_PARTIAL = 8  # The bytes to which a narrower element may grow.
 _FAN_OUT = 8
@@ -151,6 +152,8 @@ class Plans:
 
 def _is_large(spec: Spec, how: Adding | Copying, machines: int) -> bool:
     size, inputs = how.elements * how.itemsize, 1 if spec.copies else -(-spec.leaves // machines)
+    if spec.piece not in (None, EVERY_PIECE) and size >= _PIECE_BYTES and machines > 1:
+        return True
     if spec.is_difference:  # It is written once for each machine, and there are many.
         inputs = machines
     # A payload may hold a row for each leaf.
