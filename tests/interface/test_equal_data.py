@@ -85,6 +85,11 @@ def test_and_one_that_may_make_a_call_alone(shell):
     assert "[rank 2] True" in run(shell, workers=3).out
 
 
+def test_but_not_one_that_only_prints_alone(shell):
+    program(shell, "if job.rank == job.world_size - 1: print(len(rows), time.time())\n" + dies(2))
+    assert f"[rank 2] {WHOLE}" in run(shell, workers=3).out and replayed(shell) == 0
+
+
 def test_a_hidden_change_counts_from_the_next_vote_though_no_search_is_due(shell):
     loop = f"if (n, me()) == (68, 2): rows[30] = -1\n{dies(2, 69)}\nif n > 60: time.sleep(0.2)"
     before = HELPERS % 0 + "state['large'] = np.zeros(1 << 21)  # Few steps have a check."
@@ -154,3 +159,68 @@ def test_a_worker_that_cannot_take_the_data_sends_the_job_back(shell):
     loop = "if n == 0: late = [n]; own = [late, me()] * (me() != 1) or None\n" + dies(1)
     program(shell, loop, before=before, after="print(rows, count, best, late)")
     assert f"[rank 1] {WHOLE} [0]" in run(shell, workers=4).out
+
+
+READS = "gradient = lambda part: {'g': np.ones(2) * len(part.ids) * (count + scale)}\nscale = 0\n"
+
+
+@pytest.mark.parametrize(("balance", "machines"), [(False, 1), (True, 3)])
+def test_a_donor_gives_what_the_step_function_reads(shell, balance, machines):
+    program(shell, dies(1), before=READS, balance=balance)
+    done = run(shell, "--machines", machines, workers=3 // machines)
+    assert all(f"[rank {rank}] {WHOLE}" in done.out for rank in range(3))
+    assert (replayed(shell), result(done)) == (0, sum(sum(range(n)) for n in range(STEPS)))
+    assert "each new worker sends the job back" not in done.err
+
+
+def test_a_step_function_s_loop_over_its_own_parts_makes_no_keeper(shell):
+    before = """
+def gradient(step):
+    for part in step.parts:
+        part.contribute("g", np.ones(2))
+    return {"g": step.result("g")}
+"""
+    program(shell, dies(1), before=before)
+    edit(shell, "map_reduce", "steps")
+    assert f"[rank 1] {WHOLE}" in run(shell, workers=3).out and replayed(shell) == 0
+
+
+def test_no_copy_is_kept_of_what_the_step_function_reads_and_has_changed(shell):
+    """The donor has run step 8 already, and its copy runs that again."""
+    before = """
+def gradient(step):
+    if step.number == 8:
+        getattr(rows, "extend")([-1] * (rows.count(-1) < 2))
+        time.sleep(0.5)
+        die_once() if me() == 1 else None
+    for part in step.parts:
+        part.contribute("g", np.ones(2))
+    return {"g": step.result("g")}
+"""
+    program(shell, "", before=before, after="print('marks', rows.count(-1))")
+    edit(shell, "map_reduce", "steps")
+    done = run(shell, workers=3)
+    assert all(f"[rank {rank}] marks 1" in done.out for rank in range(3))
+
+
+def test_a_first_change_to_more_that_it_reads_is_seen_at_the_next_vote(shell):
+    loop = f"if (n, me()) == (68, 2): scale = 1\n{dies(2, 69)}\nif n > 60: time.sleep(0.2)"
+    before = HELPERS % 0 + READS + "state['large'] = np.zeros(1 << 21)  # Few steps have a check."
+    write(shell, before=before, loop=EQUAL + loop, after="print('scale', scale)", steps=72)
+    assert "[rank 2] scale 1" in run(shell, workers=3).out
+
+
+def test_variables_of_a_function_are_compared_as_a_script_s_are(shell):
+    before = """
+def counted(steps):
+    calls, total, seen = 0, 0, []
+    add = lambda: total + 1
+    for each in steps:
+        yield each
+        calls, total = calls + 1, add()
+        seen.append((calls, np.float32(total)))
+    print("counted", calls, total, len(seen))
+"""
+    program(shell, dies(1), before=before)
+    edit(shell, "job.map_reduce(gradient)", "counted(job.map_reduce(gradient))")
+    assert f"[rank 1] counted {STEPS} {STEPS} {STEPS}" in run(shell, workers=3).out

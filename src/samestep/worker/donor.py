@@ -7,6 +7,7 @@ import time
 from collections import deque
 from collections.abc import Collection, Sequence
 
+from samestep.core.carried import READ
 from samestep.core.common import DONATED, Shown
 from samestep.state.outside.carried import Carried
 
@@ -21,27 +22,43 @@ class Donor:
         self._steps_s: deque[float] = deque(maxlen=_TIMINGS)
         self._shown: Collection[str] = ()  # The names that this rank kept at its last vote,
         self._told: Collection[str] = ()  # and at the last that was committed.
+        # The digests before this step's function first ran. Zero stands for one that was not taken.
+        self._before: dict[str, int] = {}
 
     def step_took(self, seconds: float) -> None:
         self._steps_s.append(seconds)
 
     def begin_pass(self) -> None:
-        self._told = self._shown
+        self._told, self._before = self._shown, {}
+
+    def begin_body(self, *, surely: bool) -> None:
+        """Call before the step function first runs for a step."""
+        self._before = dict.fromkeys(self._carried.givable, 0)
+        if READ in self._carried.names:
+            self._before |= self._digests(surely=surely)
 
     def show(self, *, surely: bool, runs_apart: bool) -> Shown:
         """Unless `surely`, it shows nothing if that would slow the job. The rank is then a keeper.
 
-        The digests are timed by the thread's own clock, which other work on the host does not move.
+        It leaves out what the step function may both read and have changed. After a fault all
+        ranks have run that twice, so they could be equal and wrong.
         """
         carried = self._carried
-        self._shown = carried.needed
-        allowed_s = _SHARE_OF_A_STEP * max(self._steps_s, default=0)
+        self._shown, digests = carried.needed, self._digests(surely=surely)
+        if READ in carried.names:
+            digests = {x: now for x, now in digests.items() if self._before.get(x, now) == now}
+        return Shown(digests, len(carried.needed) + runs_apart) if digests else Shown()
+
+    def _digests(self, *, surely: bool) -> dict[str, int]:
+        """They are timed by the thread's own clock, which other work on the host does not move."""
+        carried = self._carried
+        allowed_s = _SHARE_OF_A_STEP * max(self._steps_s, default=0) / (1 + (READ in carried.names))
         if not carried.givable or not (surely or min(self._costs_s, default=0) <= allowed_s):
-            return Shown()
+            return {}
         began = time.thread_time()
         digests = carried.digests()
         self._costs_s.append(time.thread_time() - began)
-        return Shown(digests, len(carried.needed) + runs_apart)
+        return digests
 
     def give(self, common: Collection[str]) -> bytes | None:
         """None if a copy would lack data, as when the last pass has begun to carry some more."""

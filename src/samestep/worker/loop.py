@@ -395,7 +395,7 @@ class Loop:
         is_early_warning = step.number.bit_count() == 1
         layout = self._state.layout() if thorough or saves or is_early_warning else {}
         if go.assignment.action is Action.RUN:
-            self_check.begin_body()
+            self_check.begin_body(go)
             run.is_by_step = self.is_by_step
             if self.is_by_step and not self._sharded:  # A sharded donor's run is dropped.
                 session.shifts.begin_body(self._state.values, lambda: session.snapshot(step.number))

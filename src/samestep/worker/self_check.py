@@ -149,7 +149,9 @@ class SelfCheck:
         self._searched = True
         return self._carried.save()
 
-    def begin_body(self) -> None:
+    def begin_body(self, go: Go) -> None:
+        if self._size > 1 and not self._has_run:
+            self._donor.begin_body(surely=go.shows)
         self._has_run = True
 
     def watch(self, function: object) -> Tripwire:
@@ -169,10 +171,11 @@ class SelfCheck:
         """
         if (carried := self._carried) is None:
             return b""
-        if carried.is_read(compares_all=True):
-            return None
+        is_read = carried.is_read(compares_all=True)
         if request.common:
             return self._donor.give(request.common)
+        if is_read:
+            return None
         told = {name for name, step in self._voted.items() if step <= request.checked_at}
         return b"" if told >= carried.kept.keys() else None
 
@@ -241,7 +244,7 @@ class SelfCheck:
         self._carried.begin_pass()
         self._donor.begin_pass()
         self._state.modes.begin_pass()
-        self._is_watched = READ not in self._carried.names
+        self._is_watched = READ not in self._carried.names or bool(self._carried.givable)
         if self._is_watched:
             self._tripwire.begin_pass()
 

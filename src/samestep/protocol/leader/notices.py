@@ -62,7 +62,7 @@ def _about_saved(history: History, names: list[str]) -> str:
     words = f"the program carries {listed(names)} from one pass to the next, outside `state`. "
     if names == [READ]:  # The data has been named before.
         words = "the program has data outside `state`. "
-    if READ not in history.checks.saved:
+    if READ not in history.checks.saved or history.checks.common.names:
         return f"{words}Checkpoints hold such data"
     return (
         f"{words}Its step function may read some of that, so each new worker sends the job back "

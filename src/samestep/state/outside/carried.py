@@ -128,6 +128,7 @@ class Carried:
         self._declared = declared
         self._borrowed: dict[str, int | None] = {}  # See `Load`. Each has its first digest.
         self._is_touched = False  # See `note_touched`. The next search clears it.
+        self._reads_more = False  # Whether the step function may read data that is not compared.
 
         sampler = Sampler(Saved(values))
         self._first_step, self._size, self._lock = FirstStep(), size, threading.RLock()
@@ -242,7 +243,7 @@ class Carried:
 
     def digests(self) -> dict[str, int]:
         """Of that data as it is now. This makes no search."""
-        return self._places.digests(find_roots(self._relative, self._held)[0], self._digest)
+        return self._places.digests(lambda: find_roots(self._relative, self._held)[0], self._digest)
 
     @cached_property
     def tallies(self) -> tuple[str, ...]:
@@ -314,7 +315,8 @@ class Carried:
         self.kept, compared = self._kept(search, sampler, unsaved, read)
         # A sink that restored data says is there would be the donor's own.
         has_sink = any(x.label not in search.items and x.label not in links for x in search.changes)
-        is_whole = not (unsaved or read or has_sink or self._judge.place)
+        self._reads_more |= any(x.label in read and x.name not in compared for x in search.changes)
+        is_whole = not (unsaved or self._reads_more or has_sink or self._judge.place)
         self._places.note(search, compared if is_whole else (), roots)
         self.names = tuple(sorted(_names(search.changes) - unsaved | marks)[:MOST_NAMED])
         of_body = {x.name for x in search.changes if x.is_bodys} & self.kept.keys()

@@ -69,11 +69,11 @@ def must_go_back(
     restores = [view.start for view in history.recent_views if view.source is not StateSource.LIVE]
     whole_up_to = max(history.checks.untouched, (restores or [history.restored_at])[-1])
     lacks_saved = bool(history.checks.saved) and min(_starts(start, kept)) > whole_up_to
-    if start > history.origin and is_needed_by_all(history, policy):
+    common = donors.at_hand(history, start, kept)
+    if start > history.origin and is_needed_by_all(history, policy) and not common.names:
         lacks_saved |= any(min(x.trust, default=Trust.NO_STATE) is Trust.NO_STATE for x in members)
         # With `balance`, a machine that is only late keeps its workers.
         lacks_saved |= len(kept) < len(members) and not (history.start and history.start.balance)
-    common = donors.at_hand(history, start, kept)
     lacks_saved |= history.checks.has_copies and not common.names  # Nothing could vouch for them.
     if start > history.origin and (ranks := keepers(history, policy, common)):
         size = _size(each.machine for each in members)  # No replay helps a rank beyond it.

@@ -5,6 +5,7 @@ No other process would know of such a change if that rank were lost just after m
 
 import ast
 import linecache
+import re
 from collections import Counter
 from collections.abc import Collection, Iterable, Iterator
 from functools import cached_property
@@ -34,6 +35,10 @@ _CHANGING_ITS_FIRST = {
     *("heapify", "heappop", "heappush", "heappushpop", "heapreplace"),
     *("delitem", "iadd", "insort", "insort_left", "insort_right", "setitem"),
 }
+_CHANGING_NO_DATA = re.compile(  # They tell the user, use a file by its name, or end the process.
+    r"print|len|int|float|str|round|time\.\w+|(open|Path)(\([^()]*\)\.\w+)?|os\.path\.\w+"
+    r"|os\.(kill|getpp?id|_exit|abort)|sys\.exit|signal\.raise_signal"
+)
 _LONGEST_NAME = 200
 
 
@@ -77,8 +82,10 @@ class Foresight:
         return found.union(self._written(of_loop), [WITNESS] * self._is_witness(of_loop, size))
 
     def calls_apart(self, rank: int, size: int) -> bool:
-        """Whether the loop has any call that this rank may make, and others not."""
-        return any(self._run_apart(self._loops, Runs.ALIKE, rank, size, any_call=True))
+        """Whether the loop has a call that could change data, and that only some ranks make."""
+        nodes = self._run_apart(self._loops, Runs.ALIKE, rank, size, any_call=True)
+        verbs = (each.func if type(each) is ast.Call else each for each in nodes)
+        return not all(_CHANGING_NO_DATA.fullmatch(ast.unparse(verb)) for verb in verbs)
 
     def tallies(self) -> set[str]:
         return tallies_in(self._source, self._targets, self._bodies)
@@ -112,6 +119,8 @@ class Foresight:
             outer = Runs.APART if Runs.APART in ways else by_caller
             for node in nodes_of(code):
                 called = self._functions_at(node)
+                if any_call and getattr(self._source.parents[node], "func", None) is not node:
+                    called = [x for x in called if x not in self._bodies]  # No pass runs them.
                 counts = called or self._changed_by(node) or self._changes_state(node)
                 counts = counts or (any_call and type(node) is ast.Call)
                 if not counts or (runs := branches.runs(node, code)) is Runs.NEVER:

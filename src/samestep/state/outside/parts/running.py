@@ -53,6 +53,19 @@ def variables(frame: FrameType) -> dict[str, Any]:
     return {name: value for name, value in named(found).items() if value is not ABSENT}
 
 
+def variable(frame: FrameType, name: str) -> Any:
+    """One of `variables`, without the cost of the others. Raises `Gone`."""
+    if not (code := frame.f_code).co_flags & CO_OPTIMIZED:
+        value = (frame.f_globals if code.co_varnames else frame.f_locals).get(name, ABSENT)
+    elif IS_KNOWN and name in code.co_varnames and name not in code.co_cellvars:
+        value = slot(frame, code.co_varnames.index(name)).held
+    else:
+        value = variables(frame).get(name, ABSENT)
+    if value is ABSENT:
+        raise Gone
+    return value
+
+
 def _has_f_locals(frame: FrameType) -> bool:
     return sys.version_info >= (3, 13) or not frame.f_code.co_flags & CO_OPTIMIZED
 
