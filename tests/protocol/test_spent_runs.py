@@ -1,7 +1,6 @@
 """A sharded gradient is freed as it leaves, unless its body may not run again."""
 
 import os
-import weakref
 from collections import deque
 
 import numpy as np
@@ -12,7 +11,7 @@ from samestep.core.messages.workers import Assignment, Contribution, Done
 from samestep.core.reduce.spec import Spec
 from samestep.protocol.member.worker_run import WorkerRun
 from samestep.transport.array_lender import ArrayLender
-from samestep.transport.memory import Pool, as_gift, region_of
+from samestep.transport.memory import Lease, Region
 
 SPEC = Spec("", "piece 0", "sum", "float32", (1 << 14,), False, (), 0, 1, piece=0)
 
@@ -25,22 +24,15 @@ def run_with(data, **fields):
 
 @pytest.mark.parametrize("keeps_all", [False, True])
 def test_neither_process_keeps_a_spent_gradient(keeps_all):
-    pool, worker, agent = Pool(), ArrayLender(writable=False), ArrayLender(writable=False)
-    descriptors, regions = deque(), weakref.WeakSet()
-
-    def send(data):
-        envelope, region = worker.wrap(None, data)
-        descriptors.append(os.dup(region.fileno()))
-        received = agent.unwrap(envelope, descriptors)
-        regions.update([region, region_of(received)])
-        return received
-
-    send(pool.allocate(SPEC.leaf_bytes))  # So the agent knows the region from a loan.
-    worker.unwrap(agent.wrap(None, None)[0], descriptors)
-    run = run_with(send(as_gift(pool.allocate(SPEC.leaf_bytes))), keeps_all=keeps_all)
-    agent.unwrap(worker.wrap(None, None)[0], descriptors)
+    worker, agent = ArrayLender(writable=False), ArrayLender(writable=True)
+    slab, freed = Region.create(SPEC.leaf_bytes), []
+    envelope, _ = agent.wrap(None, slab.lend(slab.size, Lease(lambda: freed.append(1)), start=0))
+    envelope, _ = worker.wrap(None, worker.unwrap(envelope, deque([os.dup(slab.fileno())])))
+    run = run_with(agent.unwrap(envelope, deque()), keeps_all=keeps_all)
+    agent.unwrap(worker.wrap(None, None)[0], deque())
+    assert not freed
     run.spend(SPEC)
-    assert (len(regions), run.is_spent, len(descriptors)) == (keeps_all, not keeps_all, 0)
+    assert bool(freed) == run.is_spent != keeps_all
 
 
 def test_a_witness_vouches_only_for_what_it_has_read():

@@ -1,5 +1,7 @@
 """The production `Member` and `Leader`, with every port filled by the simulated world."""
 
+from functools import partial
+
 import numpy as np
 from msgspec.structs import replace
 
@@ -195,12 +197,28 @@ def _key(chunk):
     return chunk.dealing, chunk.step, chunk.spec
 
 
+class Arena:
+    """Stands in for the arena, which now and then has to grow."""
+
+    def __init__(self, agent):
+        self.take, self._agent, self._orders = agent.allocate, agent, 0
+
+    def order(self, sizes, then):
+        self._orders += 1
+        answer = partial(then, list(map(self.take, sizes)))
+        answer() if self._orders % 5 else self._agent.after(0.003, answer)
+
+    def resize(self, limit):
+        pass
+
+
 class DataPath:
     """Stands in for the data threads. It follows each plan as a small reduction would, but late."""
 
     def __init__(self, agent):
         self.now, self.allocate, self._agent = agent.now, agent.allocate, agent
         self._running, self._early, self._moved = {}, [], False
+        self.arena = Arena(agent)
 
     def move_to(self, dealing, step):
         self._early = [

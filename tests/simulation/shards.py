@@ -119,8 +119,9 @@ class ShardedWorker(Worker):
                 require(self.step == 0, f"{self.address} built piece {piece} anew")
                 state = mixed(self.state, np.array(piece))
                 self._work(0.001, self._say, PieceDone(0, block_of(state)), state)
-            case Room(run) if self.go and run == self.go.run:
-                self._has_room = True
+            case Room(run):
+                require(self.go and run == self.go.run, f"{self.address} got room for another run")
+                self._room.append(data)
                 self._resume()
             case DropRun() | Go():
                 self._has_gradients = False
@@ -166,32 +167,42 @@ class ShardedWorker(Worker):
         self._work(self.world.duration(0.02), end)
 
     def _claims(self, go):
-        """It asks for room before each slot, unless it has yet to end an earlier one."""
-        self._unended = []
+        """It asks for a slot's first room before it computes, and then piece by piece."""
+        self._unended, self._room = [], []
         for slots in super()._claims(go):
             if not slots:
                 yield slots
             for slot in slots or ():
-                self._has_room = any(each < slot for each in self._unended)
-                if not self._has_room:
-                    self._say(RoomWanted(go.run, slot, 4 * sum(LENGTHS)))
-                while not self._has_room:
-                    yield None
+                pieces = [
+                    x for x in range(len(LENGTHS)) if gradient(self.step, slot, x) is not None
+                ]
+                self._ask(slot, pieces[:1])
                 yield [slot]
-                self._give(slot, blank=False)
+                for at, piece in enumerate(pieces):
+                    while not self._room:
+                        yield None
+                    (room := self._room.pop()).view("f4")[:] = gradient(self.step, slot, piece)
+                    self._give(slot, piece, room)
+                    self._ask(slot, pieces[at + 1 : at + 2])
                 if self.world.random.random() < self.job.withholds:
                     self._unended.append(slot)
                 else:
-                    self._give(slot, blank=True)
+                    self._end(slot)
 
-    def _give(self, slot, *, blank):
+    def _ask(self, slot, pieces):
+        if sizes := tuple(4 * LENGTHS[piece] for piece in pieces):
+            lowest = min([slot, *self._unended])
+            self._say(RoomWanted(self.go.run, lowest, sizes, sum(sizes), 4 * sum(LENGTHS)))
+
+    def _give(self, slot, piece, data):
         self._has_gradients = True
+        spec = self.job.specs.sum(piece, self.go.assignment.slots)
+        self._say(Contribution(self.go.run, spec, (slot, slot + 1)), data)
+
+    def _end(self, slot):
         for piece in range(len(LENGTHS)):
-            values = gradient(self.step, slot, piece)
-            if (values is None) == blank:
-                spec = self.job.specs.sum(piece, self.go.assignment.slots)
-                values = np.empty(0, np.uint8) if blank else values
-                self._say(Contribution(self.go.run, spec, (slot, slot + 1)), values)
+            if gradient(self.step, slot, piece) is None:
+                self._give(slot, piece, np.empty(0, np.uint8))
 
     def _after_parts(self, task, held):
         step, run, pieces = self.step, self.go.run, range(len(LENGTHS))
@@ -199,7 +210,7 @@ class ShardedWorker(Worker):
             self.world.events["slot withheld in a wait"] += 1
             yield from self._wait("seen")
         for slot in self._unended:
-            self._give(slot, blank=True)
+            self._end(slot)
         flags = {
             x: np.uint8([gradient(step, x, each) is not None for each in pieces]) for x in held
         }

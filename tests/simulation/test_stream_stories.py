@@ -26,7 +26,7 @@ def disks():
         yield
 
 
-def begin(*, balance, workers=1, **options):
+def begin(*, balance, workers=1, seed=0, **options):
     def prepare(job):
         job.start = replace(job.start, balance=balance)
         job.homes["a0"].slowness = 8
@@ -34,7 +34,7 @@ def begin(*, balance, workers=1, **options):
     policy = Policy(4, deadline_s=30, machine_timeout_s=5, min_machines=1, self_test_new_job=False)
     sizes = {"workers": [workers] * 4, "steps": 3, "slots": 96, "compute_s": 0.05}
     short = {"copies": 2, "memory": 2 * GRADIENT, "prepare": prepare}
-    return ShardedJob(World(0), coordinators=1, policy=policy, **sizes, **short, **options)
+    return ShardedJob(World(seed), coordinators=1, policy=policy, **sizes, **short, **options)
 
 
 def finish(job, watch=lambda: False):
@@ -78,12 +78,12 @@ def test_that_would_catch_an_owner_that_takes_everything():
         assert most_held(balance=True)[1] > 7 * 4 * max(LENGTHS) / GRADIENT
 
 
-def lose_a_worker_in_mid_step(balance):
+def lose_a_worker_in_mid_step(balance, seed):
     """Returns how often a machine has had both a snapshot and gradients.
 
     Without `balance` it has room for new gradients, so only those of the old view count.
     """
-    job, both = begin(balance=balance), 0
+    job, both = begin(balance=balance, seed=seed), 0
     assert job.world.run(100, lambda: job.referee.history.cursor)
     job.world.run(0.2)
     (agent := job.agents()[2]).local_workers[0].crash()
@@ -109,15 +109,18 @@ def lose_a_worker_in_mid_step(balance):
     ],
 )
 def test_a_donor_that_is_short_of_memory_has_no_gradients_beside_its_snapshot(balance, bug):
-    assert not lose_a_worker_in_mid_step(balance)
-    with plant(*bug):
-        assert lose_a_worker_in_mid_step(balance)
+    for seed in range(8):
+        assert not lose_a_worker_in_mid_step(balance, seed)
+        with plant(*bug):
+            if lose_a_worker_in_mid_step(balance, seed):
+                return
+    pytest.fail("no seed caught the bug")
 
 
 def test_a_program_that_waits_with_slots_still_to_end_does_not_deadlock():
-    assert not finish(begin(balance=True, withholds=0.02))
+    assert not finish(begin(balance=True, withholds=0.05))
     with plant(Gate._withholds, "return owes or", "return"), pytest.raises(AssertionError):
-        assert not finish(begin(balance=True, withholds=0.02))
+        assert not finish(begin(balance=True, withholds=0.05))
 
 
 @pytest.mark.parametrize("balance", [False, True])

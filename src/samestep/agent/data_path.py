@@ -11,6 +11,7 @@ import time
 from asyncio import AbstractEventLoop
 from collections.abc import Callable
 from enum import IntEnum
+from functools import partial
 from typing import Protocol
 from weakref import WeakKeyDictionary
 
@@ -24,6 +25,7 @@ from samestep.core.reduce.tree import Spans
 from samestep.protocol.member.plans import Parts, Plan
 from samestep.system.cores import CORES, confine
 from samestep.system.linux import trim_heap
+from samestep.transport.arena import Arena
 from samestep.transport.memory import Bytes, Pool
 
 # How many threads add chunks. Sixteen are enough to use up the memory's bandwidth. On a large
@@ -31,7 +33,6 @@ from samestep.transport.memory import Bytes, Pool
 _ADDERS = min(len(CORES), max(len(CORES) // 2, 8), 16)
 # The room for chunks that come before their reduction has begun here. They add up to about one
 # worker's contributions, so a job that fits in memory does not fill it.
-_TRIM_EVERY_S = 3.0
 _EARLY_BYTES = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") // 4
 
 
@@ -74,15 +75,14 @@ class _Running:
 class ThreadedDataPath:
     def __init__(self, loop: AbstractEventLoop, secret: bytes, timeout_s: float) -> None:
         self.now = time.monotonic
-        self._loop, self._pool = loop, Pool()
+        self._loop, self._pool, self.arena = loop, Pool(), Arena(loop)
         bell = os.eventfd(0, os.EFD_CLOEXEC | os.EFD_NONBLOCK)
         self._engine = _data_path.new_engine(bell, THREADS, _EARLY_BYTES)
         self.stripes = Stripes(loop, self._engine, secret, timeout_s, self._unreachable)
         self.delays = self.stripes.delays
         self._tables: WeakKeyDictionary[Plan, tuple[Spans, Tables]] = WeakKeyDictionary()
         self._adders = self._moves = self._dealing = 0
-        self._has_sent, self._heap_trimmed_at = False, 0.0
-        self._trimmed_in: tuple[int, int] | None = None
+        self._has_sent = False
         loop.add_reader(bell, self._read_news)
 
     def connect(self, listener: DataListener) -> None:
@@ -100,6 +100,7 @@ class ThreadedDataPath:
         if dealing != self._dealing:  # A new worker's copy of the state may need the room.
             self._dealing = dealing
             self._loop.run_in_executor(None, self._pool.trim)
+            self._loop.run_in_executor(None, trim_heap)
         _data_path.move_to(self._engine, dealing, step)
         if self._has_sent:  # The workers hear of the commit first.
             self._has_sent = False
@@ -117,22 +118,14 @@ class ThreadedDataPath:
     ) -> _Running:
         running, size = _Running(self._engine, plan, done), plan.spec.result_bytes * plan.receives
         running.spent = spent
-        if plan.spec.piece is not None and self.now() > self._heap_trimmed_at + _TRIM_EVERY_S:
-            self._heap_trimmed_at = self.now()  # Blocks that were read or sent leave much behind.
-            self._loop.run_in_executor(None, trim_heap)
-        is_unique = plan.spec.is_difference
-        if is_unique and attempt != self._trimmed_in:
-            self._trimmed_in = attempt  # The new weights need the room that the payloads had.
-            self._loop.run_in_executor(None, trim_heap)
-            self._loop.run_in_executor(None, self._pool.trim)
-        if self._pool.has(size) and not is_unique:
-            self._begin(running, attempt, plan, own, self._pool.allocate(size))
+        begin = partial(self._begin, running, attempt, plan, own)
+        if plan.spec.piece is not None:
+            self.arena.order([size], lambda taken: begin(taken[0]))
+        elif self._pool.has(size):
+            begin(self._pool.allocate(size))
         else:  # Taking gigabytes of new memory can last longer than a heartbeat.
-            take = self._pool.allocate_for_good if is_unique else self._pool.allocate
-            made = self._loop.run_in_executor(None, take, size)
-            made.add_done_callback(
-                lambda _: self._begin(running, attempt, plan, own, made.result())
-            )
+            made = self._loop.run_in_executor(None, self._pool.allocate, size)
+            made.add_done_callback(lambda _: begin(made.result()))
         return running
 
     def _begin(

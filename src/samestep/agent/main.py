@@ -252,6 +252,7 @@ class Agent:
         collect_between_steps()
 
     def allocate(self, size: int) -> Bytes:
+        self.data.arena.make_room(size)
         return memory.allocate(size)
 
     def soon(self, task: Callable[[], None]) -> None:

@@ -1,7 +1,7 @@
 """The agent's end of its link to one worker, which carries messages and lends arrays."""
 
 import socket
-from asyncio import AbstractEventLoop
+from asyncio import AbstractEventLoop, Future
 from collections import deque
 from collections.abc import Callable
 
@@ -53,7 +53,8 @@ class WorkerLink:
         self._sent = 0
         self._send_some()
 
-    def close(self) -> None:
+    def close(self, exited: Future[int]) -> None:
+        """Until the worker has `exited`, it may write to the room that it has borrowed."""
         self._unsent.clear()
         self.link.close()
-        self._lender.close()
+        exited.add_done_callback(lambda _: self._lender.close())

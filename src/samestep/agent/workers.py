@@ -114,7 +114,7 @@ class WorkerProcesses:
         self._tell_to_exit(local_rank, worker, order)
 
         def forget(_: object) -> None:
-            worker.link.close()
+            worker.link.close(worker.process.exited)
             self._retiring.pop(local_rank, None)
 
         worker.process.exited.add_done_callback(forget)
@@ -130,7 +130,7 @@ class WorkerProcesses:
             # It runs on for a moment, in which a closed link would look like a crash.
             kept = worker.process.socket.dup()
             worker.process.exited.add_done_callback(lambda _: kept.close())
-        worker.link.close()
+        worker.link.close(worker.process.exited)
         if show_stack and not worker.process.pid and worker.process.template is self._template:
             # The template never forked this worker, so it is stuck and would hold up the next too.
             self._replace_template()
@@ -196,7 +196,7 @@ class WorkerProcesses:
         for worker in [x for x in self._leaving if x.farewell.is_over(now, self._efforts)]:
             worker.link.link.drain()
             worker.process.kill()
-            worker.link.close()
+            worker.link.close(worker.process.exited)
             self._leaving.remove(worker)
         if self._leaving:
             self._notice.give()

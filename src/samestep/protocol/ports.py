@@ -76,8 +76,24 @@ class RunningReduction(Protocol):
         """Stops it. It then reports no result, and never writes to memory that has been reused."""
 
 
+class Arena(Protocol):
+    """The memory of sharded steps. None is given out again while any process has a view of it."""
+
+    def take(self, size: int) -> Bytes:
+        """Any thread may call this. It is slow if the arena must grow."""
+
+    def order(self, sizes: Sequence[int], then: Callable[[list[Bytes]], None]) -> None:
+        """Takes an array of each size. It calls `then` at once, unless the arena must grow."""
+
+    def resize(self, limit: int) -> None:
+        """What it has beyond so many bytes is given up, as that comes free."""
+
+
 class DataPath(Protocol):
     """Runs large reductions away from the member, over connections of its own."""
+
+    @property
+    def arena(self) -> Arena: ...
 
     def now(self) -> float:
         """Seconds on the clock of `RunningReduction.heard_at`."""

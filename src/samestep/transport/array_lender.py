@@ -2,7 +2,8 @@
 
 The sender keeps a lent array alive, and so out of its pool, until the receiver has let go of every
 view of it. Each region's descriptor is sent once, and stays mapped until the sender frees it.
-Neither end keeps a *gift*, which goes with its last view.
+Neither end keeps a *gift*, which goes with its last view. A borrowed extent of the agent's arena
+can be sent back, and is then named by its ticket alone.
 """
 
 import errno
@@ -16,7 +17,7 @@ import msgspec
 import numpy as np
 
 from samestep.system.linux import too_many_files
-from samestep.transport.memory import Bytes, Lease, Region, region_of
+from samestep.transport.memory import Bytes, Lease, Region, extent_of, region_of
 
 Message = TypeVar("Message")
 _GIFT = -1  # In place of a ticket.
@@ -24,10 +25,17 @@ _GIFT = -1  # In place of a ticket.
 
 class Envelope(msgspec.Struct, Generic[Message], array_like=True, omit_defaults=True, gc=False):
     message: Message
-    # The array's bytes, or the ticket, region and size of an array that is lent.
-    data: bytes | tuple[int, int, int] | None = None
+    # The array's bytes, the ticket, region and size of one that is lent, or the receiver's ticket.
+    data: bytes | tuple[int, int, int] | int | None = None
     returned: tuple[int, ...] = ()  # The tickets of borrowed arrays that are given back.
     freed: tuple[int, ...] = ()  # The regions that the sender has freed.
+    start: int | None = None  # Where a lent array lies in its region, if it is an extent.
+
+
+class _Loan(Lease):
+    def __init__(self, ticket: int, returned: deque[int]) -> None:
+        super().__init__(partial(returned.append, ticket))
+        self.ticket, self.returned = ticket, returned
 
 
 class ArrayLender:
@@ -50,7 +58,11 @@ class ArrayLender:
         envelope = Envelope(message, None, _drain(self._returned), _drain(self._freed))
         if data is None:
             return envelope, None
-        region = region_of(data)
+        region, envelope.start, lease = extent_of(data) or (region_of(data), None, None)
+        if isinstance(lease, _Loan):
+            assert lease.returned is self._returned
+            envelope.data = lease.ticket
+            return envelope, None
         if region is None:
             envelope.data = data.tobytes()
             return envelope, None
@@ -70,6 +82,8 @@ class ArrayLender:
             del self._lent[ticket]
         for region_id in envelope.freed:
             del self._borrowed[region_id]
+        if isinstance(envelope.data, int):
+            return self._lent[envelope.data]
         if not isinstance(envelope.data, tuple):
             return None if envelope.data is None else np.frombuffer(envelope.data, np.uint8)
         ticket, region_id, size = envelope.data
@@ -81,11 +95,11 @@ class ArrayLender:
             if ticket == _GIFT:
                 return region.lend(size, writable=self._writable)
             self._borrowed[region_id] = region
-        lease = Lease(partial(self._returned.append, ticket))
-        return region.lend(size, lease, writable=self._writable)
+        lease = _Loan(ticket, self._returned)
+        return region.lend(size, lease, writable=self._writable, start=envelope.start)
 
     def close(self) -> None:
-        """The other end is gone, and so will give nothing back. Borrowed arrays stay usable."""
+        """The other end is gone, and cannot write or give back. Borrowed arrays stay usable."""
         self._lent.clear()
         self._borrowed.clear()
 

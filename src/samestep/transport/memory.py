@@ -11,8 +11,8 @@ import os
 import resource
 import threading
 import weakref
-from collections import Counter, deque
-from collections.abc import Callable, Iterable
+from collections import deque
+from collections.abc import Callable
 from contextlib import suppress
 from functools import cache
 from itertools import count
@@ -33,11 +33,11 @@ _MAP_FIXED = 0x10
 _MREMAP_MAYMOVE_FIXED_DONTUNMAP = 1 | 2 | 4
 HUGE_PAGE_BYTES = 2 << 20  # One page table maps this much, and an aligned one moves whole.
 _MIN_HELD_BYTES = HUGE_PAGE_BYTES
+_MADV_REMOVE = 9
 _MADV_COLLAPSE = 25  # From Linux 6.1, even where shared memory has no huge pages by default.
 _FAILED = ctypes.c_void_p(-1).value
 _IDLE_STEPS = 16
 _KEPT_STEPS = 2
-_MAKERS, _MAKERS_BYTES = 2, 32 << 20  # The most threads that make regions, and the least for each.
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _pointer, _size, _int = ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int
@@ -91,9 +91,12 @@ class Lease:
 class _Window:
     """The base of one lent array, and so of every view of that array."""
 
-    def __init__(self, region: "Region", size: int, lease: Lease | None, writable: bool) -> None:
-        self.region, self.addresses, self.lease = region, region.addresses, lease
-        data = (self.addresses.start, not writable)
+    def __init__(
+        self, region: "Region", size: int, lease: Lease | None, writable: bool, start: int | None
+    ) -> None:
+        assert (start or 0) + size <= region.size
+        self.region, self.addresses, self.lease, self.start = region, region.addresses, lease, start
+        data = (self.addresses.start + (start or 0), not writable)
         self.__array_interface__ = {"version": 3, "shape": (size,), "typestr": "|u1", "data": data}
 
 
@@ -177,9 +180,23 @@ class Region:
         self._close()
         self._descriptor = -1
 
-    def lend(self, size: int, lease: Lease | None = None, *, writable: bool = True) -> Bytes:
-        """The first `size` bytes. The lease lasts as long as any view of them."""
-        return np.asarray(_Window(self, size, lease, writable))
+    def discard(self) -> None:
+        """Frees its pages, whoever still maps them."""
+        _libc.madvise(self.addresses.start, self.size, _MADV_REMOVE)
+
+    def lend(
+        self,
+        size: int,
+        lease: Lease | None = None,
+        *,
+        writable: bool = True,
+        start: int | None = None,
+    ) -> Bytes:
+        """The first `size` bytes. The lease lasts as long as any view of them.
+
+        With `start` they are an *extent*, which shares the region with others.
+        """
+        return np.asarray(_Window(self, size, lease, writable, start))
 
     def seal(self) -> None:
         """Cuts off every array lent so far: they stay usable, but their writes go nowhere.
@@ -228,8 +245,22 @@ def huge_pages_work() -> bool:
 
 
 def region_of(array: Bytes) -> Region | None:
-    """The region that lent this very array."""
-    return array.base.region if isinstance(array.base, _Window) else None
+    """The region that lent this very array, unless that is an extent."""
+    window = array.base
+    return window.region if isinstance(window, _Window) and window.start is None else None
+
+
+def extent_of(array: Bytes) -> tuple[Region, int, Lease | None] | None:
+    """Where this very array lies, if it is an extent, and what it holds that by."""
+    if isinstance(window := array.base, _Window) and window.start is not None:
+        return window.region, window.start, window.lease
+    return None
+
+
+def writable(extent: Bytes) -> Bytes:
+    found = extent_of(extent)
+    assert found is not None
+    return found[0].lend(len(extent), found[2], start=found[1])
 
 
 def held(array: Bytes) -> Bytes | None:
@@ -291,23 +322,7 @@ class Pool:
         self._last_sizes: set[int] = set()  # and the last that asked for any.
         self._exposed: dict[Region, int] = {}  # Those that the program has, and since when.
         self._held: list[tuple[int, Region]] = []  # Free, but found to be `held` in this step.
-        self._unmade = Counter[int]()  # By size, how many are expected and not yet begun.
         self._lock = threading.Lock()
-
-    def expect(self, sizes: Iterable[int]) -> None:
-        """All these will soon be in use at once. Other threads make those that the pool lacks.
-
-        It drops the other free regions, if they are a large part of the machine's memory.
-        """
-        wanted = Counter(_whole_pages(size) for size in sizes if size >= MIN_SHARED_BYTES)
-        with self._lock:
-            free = Counter({size: len(regions) for size, regions in self._free.items()})
-            self._unmade, surplus = wanted - free, list((free - wanted).elements())
-            for size in surplus if sum(surplus) > _most_idle_bytes() else ():
-                self._free[size].popleft()
-            makers = min(sum(self._unmade.elements()) // _MAKERS_BYTES, _MAKERS)
-        for _ in range(makers):
-            threading.Thread(target=self._make_expected, name="samestep-pool", daemon=True).start()
 
     def has(self, size: int) -> bool:
         """Whether `allocate` needs no new memory."""
@@ -318,10 +333,6 @@ class Pool:
             if found := self._take_unheld(free):
                 free.append(found)
         return found is not None
-
-    def allocate_for_good(self, size: int) -> Bytes:
-        """New memory, which never comes back."""
-        return np.empty(size, np.uint8) if size < MIN_SHARED_BYTES else _new_region(size).lend(size)
 
     def allocate(self, size: int, *, exposed: bool = False) -> Bytes:
         """Memory that can be sent to another process. It comes back when no view of it is left.
@@ -337,9 +348,7 @@ class Pool:
                 self._make_room(pages)
             free = self._free.setdefault(pages, deque())
             used = self._take_unheld(free)
-            if not used and self._unmade[pages]:
-                self._unmade[pages] -= 1
-        region = used[1] if used else _new_region(size)
+        region = used[1] if used else lasting_region(size)
         forks, step = _forks.count(), self._step
         if exposed:
             self._exposed[region] = step
@@ -368,18 +377,9 @@ class Pool:
 
     def trim(self) -> None:
         """Drops the free regions, if they are a large part of the machine's memory."""
-        self.expect(())
-
-    def _make_expected(self) -> None:
-        with suppress(MemoryError, OSError):  # `allocate` will meet the same error, and report it.
-            while True:
-                with self._lock:
-                    if not (size := next(self._unmade.elements(), 0)):
-                        return
-                    self._unmade[size] -= 1
-                made = self._step, _new_region(size)
-                with self._lock:
-                    self._free.setdefault(size, deque()).append(made)
+        with self._lock:
+            if sum(size * len(free) for size, free in self._free.items()) > memory_limit() // 64:
+                self._drop_idle(before=self._step + 1)
 
     def _take_unheld(self, free: deque[tuple[int, Region]]) -> tuple[int, Region] | None:
         """The last to have come back that nobody holds. The held ones wait for the next step."""
@@ -410,12 +410,8 @@ class Pool:
         return dropped
 
 
-@cache
-def _most_idle_bytes() -> int:
-    return memory_limit() // 64
-
-
-def _new_region(size: int) -> Region:
+def lasting_region(size: int) -> Region:
+    """One that will be used again and again."""
     return Region.create(size, huge=size >= HUGE_PAGE_BYTES and huge_pages_work())
 
 

@@ -199,6 +199,27 @@ class Session:
             raise Abandoned
         return message, data
 
+    def receive_in_slot(self) -> tuple[ToWorker, Bytes | None]:
+        """Like `receive_in_run`, while the program may be changing its state, on any thread.
+
+        So a request that runs its code is returned as it comes, and served only later.
+        """
+        began, deferred = time.perf_counter(), self._deferred
+        others = (at for at, x in enumerate(deferred) if not isinstance(x[0], Give | MetricRows))
+        if (at := next(others, None)) is None:
+            deferred.append(self._read())
+            at = -1
+        self.waited_s += time.perf_counter() - began
+        if isinstance((received := deferred[at])[0], Go | DropRun):
+            raise Abandoned
+        if not isinstance(received[0], Give | MetricRows):
+            del deferred[at]
+        return received
+
+    @property
+    def owes_state(self) -> bool:
+        return any(isinstance(message, Give) for message, _ in self._deferred)
+
     def has_result(self) -> bool:
         """Whether `receive` would return a result at once, and do nothing else."""
         if not self._deferred and self._channel.has_message:

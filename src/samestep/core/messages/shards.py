@@ -17,14 +17,18 @@ class Declared(Record, frozen=True, tag=True):
 
 
 class RoomWanted(Record, frozen=True, tag=True):
-    """The worker has given all its slots below this one, and waits for `Room` to begin it."""
+    """Asks for a `Room` of each size. It adds to an earlier request that is still unanswered."""
 
     run: int
-    slot: int
-    needs: int  # The bytes that its partial sums will take meanwhile.
+    slot: int | None  # The lowest that the worker has yet to give. None if it must not be held.
+    sizes: tuple[int, ...]
+    holds: int  # The bytes that it will have then,
+    needs: int  # and the most that its partial sums will take until its present slot ends.
 
 
 class Room(Record, frozen=True, tag=True):
+    """Comes with an extent of the arena, which the worker may fill and send back."""
+
     run: int
 
 

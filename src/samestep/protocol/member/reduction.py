@@ -80,9 +80,8 @@ class Reduction:
     @cached_property
     def _result(self) -> Bytes:
         """Allocated late, so that it can reuse memory that workers return as they contribute."""
-        spec = self._plan.spec
-        allocate = self._port.allocate if spec.is_difference else self._port.data.allocate
-        return allocate(spec.result_bytes)
+        spec, data = self._plan.spec, self._port.data
+        return (data.allocate if spec.piece is None else data.arena.take)(spec.result_bytes)
 
     def _result_of(self, route: Route) -> Bytes:
         itemsize = self._plan.combiner.itemsize

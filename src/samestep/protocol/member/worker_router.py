@@ -36,6 +36,7 @@ from samestep.protocol.member.context import Context
 from samestep.protocol.member.first_state import FirstStates
 from samestep.protocol.member.heartbeats import Heartbeats
 from samestep.protocol.member.local_workers import MAX_CRASHES, MAX_KILLS
+from samestep.protocol.member.shards.gate import grant
 from samestep.protocol.member.steps import Steps
 from samestep.protocol.member.worker import IllegalTransition, Worker
 
@@ -110,6 +111,7 @@ class WorkerRouter:
                 if context.attempt is not None:
                     context.attempt.deliver_if_awaited(worker)
             case Echo():
+                context.port.data.arena.resize(0)  # A snapshot needs the room.
                 context.port.workers.send(worker.local_rank, message)
             case Declared() | PieceDone() | RoomWanted():
                 self._from_holder(worker, message, data)
@@ -195,7 +197,9 @@ class WorkerRouter:
                 self._steps.advance()
             elif isinstance(message, RoomWanted):
                 if (run := worker.own_run) and run.number == message.run:
-                    run.asks = message
+                    run.want_room(message)
+                    if message.slot is None:
+                        grant(self._context.port, self._local_workers, worker, run)
             else:
                 worker.end_errand(message, data)
         except MustHalt as halt:

@@ -35,8 +35,9 @@ class WorkerRun:
     keeps_all: bool = False  # Whether the body may not run again.
     is_spent: bool = False
     leaves_given: int = 0  # To all the pieces.
-    asks: RoomWanted | None = None  # Set while it waits for room,
-    needs: int = 0  # and the bytes that it was last granted.
+    asks: RoomWanted | None = None  # Set while it waits for room.
+    holds: int = 0  # The bytes that it will have with that,
+    needs: int = 0  # and the most that it may need, as of its last grant.
     delivered: set[Name] = field(default_factory=set)  # The results that it has been sent.
     waiting: Name | None = None  # The result that it is waiting for.
     threaded: bool = False  # See `Waiting`.
@@ -61,11 +62,12 @@ class WorkerRun:
             case Contribution(spec=spec):
                 if spec.piece is not None:
                     self.leaves_given += message.span[1] - message.span[0]
+                    self.holds -= len(data)
                 if spec.piece is not None and data.size and not self.keeps_all:
                     self._by_piece.setdefault(spec, []).append(len(self.contributions))
                 self.contributions.append((message, data))
             case Done():
-                self.done, self.waiting = message, None
+                self.done, self.waiting, self.asks = message, None, None
                 if self.witnesses:
                     self.be_witness()
             case Waiting() if message.name in self.delivered:
@@ -73,6 +75,10 @@ class WorkerRun:
             case Waiting():
                 self.waiting, self.threaded = message.name, message.threaded
         return True
+
+    def want_room(self, wanted: RoomWanted) -> None:
+        earlier = self.asks.sizes if self.asks else ()
+        self.asks, self.holds = replace(wanted, sizes=earlier + wanted.sizes), wanted.holds
 
     def kept(self) -> list[tuple[Contribution, Bytes]]:
         return [(each, data) for each, data in self.contributions if data is not None]

@@ -50,6 +50,7 @@ from samestep.transport import memory
 from samestep.transport.memory import Bytes
 from samestep.worker.body import threads
 from samestep.worker.body.crossing import Crossing, DeviceSubtrees, crosses
+from samestep.worker.body.grants import Grants
 from samestep.worker.body.holding import Holding
 from samestep.worker.body.opinions import Opinions
 from samestep.worker.body.packer import unpack
@@ -81,6 +82,10 @@ def dtype_name(name: Name, array: NDArray[Any]) -> str:
     return dtype
 
 
+def _owes_nothing() -> tuple[None, int]:
+    return None, 0
+
+
 class BodyRun:
     def __init__(self, session: Session, go: Go) -> None:
         self.assignment = go.assignment
@@ -89,6 +94,8 @@ class BodyRun:
         self.read_s = 0.0
         self.rounds_pieces = False  # See `Sharding`.
         self.before_slot: Callable[[int], None] | None = None
+        self.grants = Grants(self._ask_for_room, self._await_room)
+        self.owed: Callable[[], tuple[int | None, int]] = _owes_nothing  # See `RoomWanted`.
         self.work = Work() if go.assignment.hashes else None  # What slot 0 contributes.
         self.opinions = Opinions(go.assignment.duty.hashed if go.assignment.duty else ())
         self.repeated: list[Opinion] = []  # On other machines' slots.
@@ -128,14 +135,24 @@ class BodyRun:
             self.before_slot(self.held.slots[index])
         return index < len(self.held.slots)
 
-    def wait_for_room(self, slot: int, needs: int) -> None:
-        """Waits until the machine has so many bytes for this worker's sharded gradients."""
+    def take_messages(self) -> None:
+        """Call between two slots. Serves requests for the state, and may raise `Abandoned`."""
         with self._lock:
             self.check_open()
-            self._session.queue(RoomWanted(self._number, slot, needs))
-            while self._receive() != Room(self._number):
-                pass
+            while self._session.has_message():
+                self._receive()
             self._session.snapshots.expect(0)  # That of the first state.
+
+    def expect_room(self, sizes: Iterable[int], ahead: int) -> None:
+        """See `Grants.expect`."""
+        with self._lock:
+            self.grants.expect(sizes, ahead)
+
+    def take_room(self, size: int) -> Bytes:
+        """Memory for a leaf of a `Sharded`. It may have to wait until earlier slots have left."""
+        with self._lock:
+            self.check_open()
+            return self.grants.allocate(size)
 
     def all_slots(self) -> Sequence[int]:
         """All of this rank's slots. With `balance`, it takes the rest of its share and no more."""
@@ -325,7 +342,8 @@ class BodyRun:
 
     def release(self) -> None:
         """Drops the run's memory, since the program may keep its `Step` for a long time."""
-        self.open, self.before_slot = False, None
+        self.open, self.before_slot, self.owed = False, None, _owes_nothing
+        self.expect_room((), 0)
         self._sums, self._buffers, self._results, self._alone = {}, {}, {}, {}
         self._sorter = Sorter(self.assignment.step, self._session.pool)
         self._crossing.close()
@@ -433,7 +451,7 @@ class BodyRun:
         if crosses(spec.tensor, spec.leaf_bytes):
             variants.append(_Sum(spec, DeviceSubtrees(spec, own, self._crossing, send)))
         elif spec.piece is not None:
-            parts = Subtrees(spec, own, self._session.pool, send, rounds=self.rounds_pieces)
+            parts = Subtrees(spec, own, self.grants, send, rounds=self.rounds_pieces)
             variants.append(_Sum(spec, parts))
         else:
             joiner = Rows if spec.copies and spec.leaf_bytes < SMALL_BYTES else Subtrees
@@ -444,8 +462,7 @@ class BodyRun:
         session, number = self._session, self._number
 
         def send(span: Span, data: Bytes) -> None:
-            sent = data if spec.piece is None else memory.as_gift(data)
-            session.queue(Contribution(number, spec, span, listing), sent)
+            session.queue(Contribution(number, spec, span, listing), data)
 
         return send
 
@@ -463,16 +480,32 @@ class BodyRun:
         raw = self._buffers.pop((array.ctypes.data, array.nbytes), None)
         return None if raw is None else memory.sealed(raw)
 
-    def _receive(self) -> object:
+    def _ask_for_room(self, sizes: tuple[int, ...]) -> None:
+        """A worker that owes its state gives that only between slots, and so must not be held."""
+        slot, needs = self.owed()
+        slot = None if self._session.owes_state else slot
+        self._session.tell(RoomWanted(self._number, slot, sizes, self.grants.held, needs))
+
+    def _await_room(self) -> None:
+        with self._lock:
+            if self._session.owes_state:
+                self._ask_for_room(())
+            self._receive(in_slot=True)
+
+    def _receive(self, *, in_slot: bool = False) -> object:
+        session = self._session
         try:
-            message, data = self._session.receive_in_run()
+            message, data = session.receive_in_slot() if in_slot else session.receive_in_run()
         except Abandoned:
             self._abandoned = True
             raise
         if isinstance(message, Result) and data is not None:
             self._more_results = message.more
             self._unpack(message, data)
-        elif isinstance(message, ToHolder) and not isinstance(message, Room):
+        elif isinstance(message, Room):
+            if message.run == self._number and data is not None:
+                self.grants.received(data)
+        elif isinstance(message, ToHolder):
             if self._session.serve_piece is None:
                 raise UsageError("only some ranks have a `Sharded`")
             self._session.serve_piece(message, data)

@@ -39,7 +39,7 @@ class StandIn(BodyRun):
         self.sent = Work()
         # Packs that differ between slots would be added up otherwise than the witness's were.
         self._sorter = Sorter(real.assignment.step, session.pool, sorts=True)
-        self._real = real
+        self._real, self.grants = real, real.grants
         self._reachable = {""}  # The names of the groups whose results this worker gets.
 
     def contribute(
@@ -66,8 +66,8 @@ class StandIn(BodyRun):
             raise OutOfReach
         self._real.wait_for(name)
 
-    def wait_for_room(self, slot: int, needs: int) -> None:
-        """What it contributes is freed at once."""
+    def take_messages(self) -> None:
+        """They are for the real run."""
 
     def take_results(self) -> None:
         self._real.take_results()

@@ -5,7 +5,7 @@ logarithm of their number. The program's own arrays are only ever read.
 """
 
 from collections.abc import Callable
-from typing import Any
+from typing import Any, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,9 +15,13 @@ from samestep.core.reduce._scale import scale
 from samestep.core.reduce.nodes import Node, added
 from samestep.core.reduce.spec import Spec
 from samestep.core.reduce.tree import Span, Spans
-from samestep.transport.memory import Bytes, Pool
+from samestep.transport.memory import Bytes
 
 _NOTHING: Bytes = np.empty(0, np.uint8)
+
+
+class Source(Protocol):
+    def allocate(self, size: int) -> Bytes: ...
 
 
 class PartialSum:
@@ -42,7 +46,7 @@ class Subtrees:
         self,
         spec: Spec,
         own: Spans,
-        pool: Pool,
+        pool: Source,
         send: Callable[[Span, Bytes], None],
         *,
         rounds: bool = False,

@@ -7,9 +7,8 @@ element of one of its tensors.
 
 import threading
 from bisect import bisect_left
-from collections import defaultdict
-from collections.abc import Collection
-from dataclasses import dataclass
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
@@ -21,9 +20,20 @@ from samestep.core.reduce.tree import Span, without
 from samestep.core.shards.budget import Sizes
 from samestep.core.shards.cut import Segment
 from samestep.core.shards.specs import CUT
-from samestep.transport.memory import Bytes, Pool
+from samestep.transport.memory import Bytes
 from samestep.worker.body.run import BodyRun
 from samestep.worker.sharded.weights import Weights
+
+_AHEAD_BYTES = 4 << 20, 32 << 20  # It asks ahead for a sixteenth of a gradient, within these.
+
+
+@dataclass
+class Habits:
+    """What a worker's slots have needed, which the next are likely to need too."""
+
+    used: dict[int, None] = field(default_factory=dict)  # The pieces that they have given to.
+    # The sizes that a slot has taken, by whether its leaves were added to those of the last.
+    sizes: dict[bool, list[int]] = field(default_factory=dict)
 
 
 @dataclass
@@ -35,19 +45,21 @@ class _Draft:
 
 
 class Gradients:
-    """`usual` are the pieces that the step before `used`."""
-
-    def __init__(self, run: BodyRun, weights: Weights, pool: Pool, usual: Collection[int]) -> None:
+    def __init__(self, run: BodyRun, weights: Weights, habits: Habits) -> None:
         self.calls: set[Name] = set()
-        self.used: dict[int, None] = {}  # The pieces that any slot has given to, in that order.
-        self._run, self._weights, self._pool, self._usual = run, weights, pool, usual
+        self._run, self._weights, self._habits = run, weights, habits
+        self._used: dict[int, None] = {}
+        self._is_second: bool | None = None  # Of the latest slot. See `Habits.sizes`.
+        self._needs = 0
+        self._leaves = Counter[int]()  # By slot, how many have left this class.
         self._lock = threading.RLock()
         # By slot and tensor, the elements that have been given.
         self._given: defaultdict[int, dict[int, list[Span]]] = defaultdict(dict)
         self._drafts: defaultdict[int, dict[int, _Draft]] = defaultdict(dict)  # By slot and piece.
         self._pieces: defaultdict[int, set[int]] = defaultdict(set)  # By slot, those given to.
         self._ended: set[int] = set()
-        run.rounds_pieces, run.before_slot = weights.specs.sharding.rounds, self._wait_for_room
+        run.rounds_pieces, run.before_slot = weights.specs.sharding.rounds, self._begin_slot
+        run.owed = self._owed
 
     def add(self, slot: int, tensor: int, start: int, values: NDArray[Any]) -> None:
         """`values` are flat, and fit the tensor."""
@@ -66,7 +78,7 @@ class Gradients:
             given.insert(at, (start, stop))
             for piece, each in self._weights.window(tensor, start, stop):
                 self._pieces[slot].add(piece)
-                self.used[piece] = None
+                self._used[piece] = None
                 self._fill(slot, piece, each, values[each.start - start : each.stop - start])
 
     def end(self, slot: int) -> None:
@@ -79,10 +91,10 @@ class Gradients:
                 values = draft.memory.view(self._weights.dtypes[piece])
                 for start, stop in draft.gaps:
                     values[start:stop] = 0
-                self._run.add_leaf(self._spec(piece), slot, values, draft.memory)
+                self._give(slot, piece, values, draft.memory)
             for piece in range(len(self._weights.pieces)):
                 if piece not in self._pieces[slot]:
-                    self._run.add_leaf(self._spec(piece), slot, None)
+                    self._give(slot, piece, None)
 
     def call(self, name: Name) -> NDArray[np.uint8]:
         """Waits for every slot's call. Returns, for each tensor, whether any gave it a gradient."""
@@ -98,28 +110,45 @@ class Gradients:
                 if is_first and not self.calls:
                     self._add_to_maximum(CUT, slot, cut)
             self.calls.add(name)
-        self._pool.trim()  # The new weights need the room.
+            self._note_habits(None)
+            run.expect_room((), 0)
         if is_first and self._result(CUT) != cut:
             raise UsageError("the ranks disagree on the arguments of `Sharded`")
         return self._result(name)[len(weights.pieces) :]
 
-    def _wait_for_room(self, slot: int) -> None:
-        """Only a worker that gives its slots in order can wait. See `member.shards.gate`."""
-        run, sharding = self._run, self._weights.specs.sharding
+    def _begin_slot(self, slot: int) -> None:
+        """Asks for its first room, which then comes while the forward pass runs."""
+        run, habits, sharding = self._run, self._habits, self._weights.specs.sharding
         with self._lock:
-            earlier = (x for x in run.held.slots if x < slot and x not in self._ended)
-            if self._is_given(slot) or not all(map(self._is_given, earlier)):
+            if self._leaves[slot] or self._pieces[slot]:
                 return
-            sizes, likely = Sizes.of(sharding, self.used), list(self.used or self._usual)
-        first = next(start for start, stop in run.held.subtrees if start <= slot < stop)
-        run.wait_for_room(slot, sizes.stack(slot - first + 1))
-        if not (slot - first) % 2:  # The next leaf is added to this one, and so is never kept.
-            lengths, dtypes = self._weights.lengths, self._weights.dtypes
-            self._pool.expect(lengths[piece] * dtypes[piece].itemsize for piece in likely)
+            run.take_messages()
+            earlier = slot - next(a for a, b in run.held.subtrees if a <= slot < b)
+            self._note_habits(is_second := bool(earlier % 2))
+            sizes, (least, most) = Sizes.of(sharding, habits.used or None), _AHEAD_BYTES
+            self._needs = sizes.stack(earlier + 1)
+            ahead = min(max(sizes.leaf // 16, least), most)
+            run.expect_room(habits.sizes.get(is_second, ()), ahead)
 
-    def _is_given(self, slot: int) -> bool:
-        has_all = len(self._pieces[slot]) == len(self._weights.pieces) and not self._drafts[slot]
-        return has_all or slot in self._ended
+    def _note_habits(self, is_second: bool | None) -> None:
+        if self._is_second is not None and self._used:
+            self._habits.used, self._habits.sizes[self._is_second] = (
+                self._used,
+                self._run.grants.taken,
+            )
+        self._is_second = is_second
+
+    def _owed(self) -> tuple[int | None, int]:
+        pieces = len(self._weights.pieces)
+        owed = (slot for slot in self._run.held.slots if self._leaves[slot] < pieces)
+        return min(owed, default=None), self._needs
+
+    def _give(
+        self, slot: int, piece: int, values: NDArray[Any] | None, own: Bytes | None = None
+    ) -> None:
+        spec = self._weights.specs.sum(piece, self._run.assignment.slots)
+        self._run.add_leaf(spec, slot, values, own)
+        self._leaves[slot] += 1
 
     def _add_to_maximum(self, name: Name, slot: int, leaf: NDArray[Any]) -> None:
         slots = self._run.assignment.slots
@@ -133,15 +162,12 @@ class Gradients:
     def _fill(self, slot: int, piece: int, segment: Segment, values: NDArray[Any]) -> None:
         length, drafts, place = self._weights.lengths[piece], self._drafts[slot], segment.in_piece
         if len(values) == length:
-            self._run.add_leaf(self._spec(piece), slot, values)
+            self._give(slot, piece, values)
             return
         if piece not in drafts:
-            drafts[piece] = _Draft(self._pool.allocate(length * values.itemsize), ((0, length),))
+            drafts[piece] = _Draft(self._run.take_room(length * values.itemsize), ((0, length),))
         draft = drafts[piece]
         leaf = draft.memory.view(values.dtype)
         leaf[place], draft.gaps = values, without(draft.gaps, [(place.start, place.stop)])
         if not draft.gaps:
-            self._run.add_leaf(self._spec(piece), slot, leaf, drafts.pop(piece).memory)
-
-    def _spec(self, piece: int) -> Spec:
-        return self._weights.specs.sum(piece, self._run.assignment.slots)
+            self._give(slot, piece, leaf, drafts.pop(piece).memory)

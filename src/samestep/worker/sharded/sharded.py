@@ -15,7 +15,7 @@ from samestep.worker.body.run import BodyRun
 from samestep.worker.body.stand_in import StandIn
 from samestep.worker.session import Session
 from samestep.worker.sharded.fit import require_room
-from samestep.worker.sharded.gradients import Gradients
+from samestep.worker.sharded.gradients import Gradients, Habits
 from samestep.worker.sharded.holder import First, Holder, Piece, StepUpdate
 from samestep.worker.sharded.weights import Weights
 from samestep.worker.step import Part, Step, run_of
@@ -108,7 +108,7 @@ class Link:
         self.weights, self._first = weights, first
         self._session: Session | None = None
         self._gradients: dict[BodyRun, Gradients] = {}
-        self._usual: Collection[int] = ()
+        self._habits = Habits()
 
     @staticmethod
     def of(sharded: Sharded) -> "Link":
@@ -124,8 +124,7 @@ class Link:
         if self._session is None:
             raise UsageError("put the `Sharded` in `state`, or give it to `job.shard`")
         run.check_open()
-        pool = self._session.pool
-        found = self._gradients.get(run) or Gradients(run, self.weights, pool, self._usual)
+        found = self._gradients.get(run) or Gradients(run, self.weights, self._habits)
         return self._gradients.setdefault(run, found)
 
     def before_write(self, step: Step, function: Callable[[], None]) -> None:
@@ -137,5 +136,4 @@ class Link:
         self._gradients.pop(run, None)
 
     def end_run(self) -> None:
-        self._usual = next((x.used for x in self._gradients.values() if x.used), self._usual)
         self._gradients, self.holder.update, self.holder.before_write = {}, None, None

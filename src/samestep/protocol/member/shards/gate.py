@@ -1,9 +1,9 @@
-"""Holds a worker back before its next slot, until its machine has room for that slot's gradient.
+"""Gives a worker room for its gradients a few pieces at a time, as earlier ones leave its machine.
 
-It cannot deadlock. A worker asks only once it has given all its earlier slots, and waits only while
-subtrees of lower slots are unsent. Owners take those without fail once all slots below them are
-given. So the lowest slot of the job that is not yet given never waits here. If the program itself
-*withholds* a slot, as by waiting for a result first, no machine holds anyone back meanwhile.
+It cannot deadlock. A worker waits only while subtrees are unsent that begin below the lowest slot
+which it has yet to give. Owners take those without fail once all slots below them are given. So the
+worker with the lowest slot of the job that is not yet given never waits for good. If the program
+itself *withholds* a slot, as by waiting for a result first, no machine holds anyone back meanwhile.
 """
 
 from samestep.core.entries import Sharding
@@ -11,13 +11,29 @@ from samestep.core.messages.agents import Action
 from samestep.core.messages.peers import Withholding
 from samestep.core.messages.shards import Room
 from samestep.core.reduce import tree
+from samestep.core.reduce.combine import Bytes
 from samestep.core.shards.budget import Sizes
 from samestep.protocol.layout import MachineLayout
 from samestep.protocol.member.local_workers import LocalWorkers
 from samestep.protocol.member.shards.sums import Sums
 from samestep.protocol.member.shards.withholding import Withholders
 from samestep.protocol.member.worker import Worker
+from samestep.protocol.member.worker_run import WorkerRun
 from samestep.protocol.ports import MemberPort
+
+
+def grant(port: MemberPort, local_workers: LocalWorkers, worker: Worker, run: WorkerRun) -> None:
+    """Sends all the room that the run has asked for, unless it is over by then."""
+
+    def send(arrays: list[Bytes]) -> None:
+        if worker in local_workers.all and worker.own_run is run and not run.done:
+            for array in arrays:
+                port.workers.send(worker.local_rank, Room(run.number), array)
+
+    asks, run.asks = run.asks, None
+    assert asks is not None
+    run.needs = max(asks.needs, run.holds)
+    port.data.arena.order(asks.sizes, send)
 
 
 class Gate:
@@ -54,12 +70,12 @@ class Gate:
         workers = self._local_workers.voters
         if all(worker.step is not None for worker in workers):
             self._withholders.note_own(withholds=any(map(self._withholds, workers)))
-        runs = {worker.local_rank: worker.run for worker in workers if worker.run}
-        asking = ((run.asks.slot, at, run.asks) for at, run in runs.items() if run.asks)
-        for slot, local_rank, asks in sorted(asking):
-            run, unclaimed = runs[local_rank], self._local_workers.dealer.unclaimed
-            others = sum(each.needs for each in runs.values() if each is not run)
-            spare = self._room - sums.held - others - (asks.needs or self._weights)
+        runs = [(worker, worker.run) for worker in workers if worker.run]
+        asking = [(run.asks.slot or 0, worker, run) for worker, run in runs if run.asks]
+        for slot, worker, run in sorted(asking, key=lambda each: each[0]):
+            unclaimed = self._local_workers.dealer.unclaimed
+            others = sum(each.needs for _, each in runs if each is not run)
+            spare = self._room - sums.held - others - run.holds
             if has_copy and spare < self._weights and not self.all_have_state:
                 continue
             if (
@@ -68,8 +84,7 @@ class Gate:
                 or self._withholders.are_any
                 or (run.claiming and unclaimed and unclaimed[0][0] < slot)
             ):
-                run.asks, run.needs = None, asks.needs
-                self._port.workers.send(local_rank, Room(run.number))
+                grant(self._port, self._local_workers, worker, run)
 
     def _withholds(self, worker: Worker) -> bool:
         if (run := worker.run) is None or run.assignment.action is not Action.RUN:

@@ -248,6 +248,7 @@ class ShardedStep:
             port, layout, specs, step = self._port, self._layout, self._specs, self._step
             budget = self._pieces.budget
             sending, owning = budget.sending, budget.owning
+            port.data.arena.resize(budget.sending + budget.owning)
             self._made = (
                 Sums(port, self._plans, specs, step, self._exchange, owning, self.review_room),
                 Gate(port, self._local_workers, layout, step, specs.sharding, sending),

@@ -64,7 +64,7 @@ class _Adder:
                 self.add(piece, parent, then)
 
             spec, rounds = specs.sum(piece, self._slots), specs.sharding.rounds
-            work = partial(added, node, other, spec, self._port.data.allocate, rounds=rounds)
+            work = partial(added, node, other, spec, self._port.data.arena.take, rounds=rounds)
             self._port.compute(work, done) if size else done(work())
             return
         else:
@@ -242,7 +242,7 @@ class Sums:
         spec = self._specs.total(piece)
 
         def rounded() -> Bytes:
-            out = self._port.data.allocate(spec.result_bytes)
+            out = self._port.data.arena.take(spec.result_bytes)
             arithmetic.fold(out.view(spec.result_dtype), [root.values], b"\0", "sum", leaves=1)
             return out
 
@@ -250,7 +250,7 @@ class Sums:
 
     def _share_zeros(self) -> None:
         def zeros(spec: Spec) -> Bytes:
-            out = self._port.data.allocate(spec.result_bytes)
+            out = self._port.data.arena.take(spec.result_bytes)
             out[:] = 0
             return out
 

@@ -1,0 +1,35 @@
+"""A sharded job that notes every shared file which its worker has had mapped."""
+
+import json
+import re
+from pathlib import Path
+
+import numpy as np
+
+import samestep
+
+weights, files = {"w": np.zeros(1 << 21, np.float32)}, {}
+sharded = samestep.Sharded(weights, lambda piece: {}, copies=1)
+
+
+def body(step):
+    for part in step.parts:
+        sharded.contribute(part, "w", np.full(1 << 21, part.slot, np.float32))
+        maps = re.findall(
+            r"(?m)^(\w+)-(\w+) .* (\d+) +/memfd:", Path("/proc/self/maps").read_text()
+        )
+        files.update({inode: int(stop, 16) - int(start, 16) for start, stop, inode in maps})
+    sharded.update(step, update)
+
+
+def update(piece):
+    piece.weights += piece.sum
+
+
+data, state = samestep.Manifest.from_counts([1000]), {"weights": weights, "sharded": sharded}
+with samestep.join(data, seed=5, global_batch=8, slots=8, steps=12, state=state) as job:
+    for _ in job.steps(body):
+        pass
+assert (weights["w"] == 12 * 28).all()
+Path(f"pages-{job.rank}.json").write_text(json.dumps(sum(files.values()) / weights["w"].nbytes))
+Path(f"model-{job.rank}.json").write_text("{}")
