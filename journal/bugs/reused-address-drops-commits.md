@@ -29,11 +29,20 @@ Only the last option was built. The others were ruled out by reasoning.
 | --- | --- | --- |
 | `b` is a backup from before the successor, on a rebooted machine | None. `b` and `c` are byte for byte as they were then, when a launch with `a` emptied had to resume | A limit |
 | The successor came under a release up to 0.6 | None. `b` has only a later term, as after any election that `c` missed | A limit |
-| The old `c` comes back with no reboot | On `b`. But `c`'s rollback guard vouches for it, so two voters elect without rule 9 | The model loses a commit, with no emptied disk. `docs/ledger.md` has always assumed that reboot. To close it, a voter would have to give up its vote on a peer's word. That was not tried |
-| `b`'s coordinator runs on, while `a` and `c` are exchanged | On `b`. But rule 9 is waived if the best log has had a leader since its start | By reading, it goes on, as it does beside two emptied disks |
+
+**Two more forms left a sign on `b`, and were mended later.**
+
+| Form | Why it escaped | Fix |
+| --- | --- | --- |
+| The old `c` comes back with no reboot | Its rollback guard vouches for it, so two voters elected without rule 9 | Voters count together only if neither has seen the other displaced. A promise carries the sightings, since a status may be stale |
+| `b`'s coordinator runs on, while `a` and `c` are exchanged | Rule 9 was waived if the best log had had a leader since its start | Not while any ledger is displaced |
+
+That first made one of 600 seeds of `ledger` refuse a sound start. A status of an emptied disk's former process arrived a second late, a ballot named its ledger, and so its successor looked displaced.
+Now each status echoes the highest promise that its sender has heard of. One from another ledger than the last sighting is ignored until it echoes that sighting's term. Then none of 3,000 seeds failed.
+A candidate could have taken back the sightings of a ballot that it lost. But those who had promised in it could not, so that was not built.
 
 **Cost.** If a launch with a successor is killed when only `b` has promised, and `a` is then emptied, the old `c` is refused. `b` cannot know that the others did not go on.
 With five seats, by reading, two emptied disks and a ledger that promised a high term alone can refuse a sound launch. Neither the model nor these scenarios have five seats.
 
-**Tests.** `tests/launcher/test_reused_addresses.py`. The model of epochs, with three swaps of hosts, is sound in 122,199 states, and loses a commit without the ids. With no swaps, each of its verdicts is the same with and without them.
-The simulator's `doubles` passed 500 seeds, and without the rule 2 of 60 lose a commit. By hand, ledgers that 0.6.0 had stopped resumed with one emptied, and the history above, begun from them, was refused.
+**Tests.** `tests/launcher/test_reused_addresses.py`. The model of epochs, with three swaps of hosts, and no reboot, is sound in 126,963 states, and loses a commit without the ids. With no swaps, each of its verdicts is the same with and without them.
+The simulator's `doubles` passed 1,000 seeds. Without the rule 2 of 60 lose a commit, and without its part for voters 12 of 500. By hand, ledgers that 0.6.0 had stopped resumed with one emptied, and the history above, begun from them, was refused.

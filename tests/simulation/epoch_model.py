@@ -8,7 +8,7 @@ Terms do not overlap: the simulator has that. The sets, the guard's names for th
 choice of a log are the real ones.
 
 One disk may be emptied, at any time. No launch has three empty disks, and no ledger is adopted.
-With a third number, so many times a host gives its address to the one that has none, which reboots.
+With a third number, so many times a host gives its address to the one that has none, with no reboot.
 """
 
 import sys
@@ -19,7 +19,7 @@ from typing import NamedTuple
 
 from samestep.core.seats import Holding, Seats
 from samestep.protocol.choice_of_seats import last_set
-from samestep.protocol.consensus.heritage import shortfall
+from samestep.protocol.consensus.heritage import count_votes, shortfall
 from samestep.protocol.consensus.lineage import most_advanced
 from samestep.protocol.consensus.messages import (
     NO_LISTS,
@@ -100,14 +100,21 @@ class Rules:
         return name_of(seats)
 
     def have_heritage(self, hosts, seats):
+        return not shortfall(self.statuses(hosts, seats))
+
+    def count_votes(self, hosts, seats):
+        return count_votes(self.statuses(hosts, seats))
+
+    def statuses(self, hosts, seats):
         """`hosts` has each by its place."""
 
-        def status(name, host):
+        def status(at, host):
             found = {"heritage": Heritage(host.mark, (), False), "promised": host.promised}
             found |= {"lists": host.lists, "seats": seats, "ledger_id": host.ledger_id}
-            return SimpleNamespace(sender=name, position=host.position, **found)
+            found |= {"voter": self.votes(host, at, seats)}
+            return SimpleNamespace(sender=str(at), position=host.position, **found)
 
-        return not shortfall([status(str(at), each) for at, each in hosts.items()])
+        return [status(at, each) for at, each in hosts.items()]
 
     def is_in_force(self, proposal, opened):
         return sum(str(place) in proposal.addresses for place in opened) >= 2
@@ -127,8 +134,8 @@ class Rules:
                 held = tuple(Holding(each.seats, len(each.log[:-1])) for each in heard)
                 sets.add(self.new_set(roster, held))
             for seats in (x for x in sets if all(str(at) in x.addresses for at in roster)):
-                votes = sum(self.votes(hosts[at], at, seats) for at in roster)
                 placed = dict(zip(roster, own, strict=True))
+                votes = self.count_votes(placed, seats)
                 may_elect = votes >= 2 or (len(own) == 3 and self.have_heritage(placed, seats))
                 if may_elect and all(self.may_start(each, seats) for each in own):
                     yield seats, roster
@@ -218,7 +225,7 @@ def search(rules, size, terms, swaps=0):
                 level[after, True, swapped] = (*story, f"{at} is emptied")
         for (state, is_damaged, swapped), story in list(level.items()):
             for at in range(size) if swapped < swaps else ():
-                after = with_host(state, at, state.outsider._replace(guard=0))
+                after = with_host(state, at, state.outsider)
                 after = after._replace(outsider=state.hosts[at])
                 level[after, is_damaged, swapped + 1] = (*story, f"{at} is swapped")
         reached, count = {}, count + len(level)

@@ -321,7 +321,7 @@ def launch_again_and_again(world, job):
 def simulate_lost_hosts(world, *, swaps=False):
     """Each launch loses a host within its election. Disks are emptied, and none is put back.
 
-    With `swaps`, a host is often exchanged for its double, which has its name and another disk.
+    With `swaps`, a host is often exchanged for its double, which has only its name in common.
     """
     job, random = Job(world, "abc" if swaps else "abcd"), world.random
     doubles = {name: Machine(name) for name in job.machines}
@@ -340,7 +340,6 @@ def simulate_lost_hosts(world, *, swaps=False):
         if swaps and random.random() < 0.7:
             name = random.choice("abc")
             job.machines[name], doubles[name] = doubles[name], job.machines[name]
-            job.machines[name].rollback_guard = None
             world.note("host swapped", name)
         hosts = sorted(random.sample(list(job.machines), 3))
         if not any(job.machines[name].head.outline.term for name in hosts):

@@ -13,10 +13,12 @@ from samestep.protocol.consensus.messages import (
     Ballot,
     Confirm,
     Confirmed,
+    Elector,
     Ending,
     Fetched,
     Message,
     Outline,
+    PeerStatus,
     Prepare,
     Promise,
     Send,
@@ -31,7 +33,8 @@ def promise_of(me: str, ballot: Ballot, log: Log, lineage: Lineage) -> Promise:
     whole = digest if settled == length else None
     if settled == length - 1:
         whole = extended(digest, log.read(settled, length).payloads[0])
-    return Promise(me, ballot, log.voter, log.outline, Ending(settled, digest, whole))
+    ending = Ending(settled, digest, whole)
+    return Promise(me, ballot, log.voter, log.outline, ending, log.lists, log.ledger_id)
 
 
 def lack_entries(lengths: Iterable[int], peers: Peers, lineage: Lineage) -> bool:
@@ -61,20 +64,20 @@ class Candidate:
         """The log to continue, once the term is won and all of that log is on hand."""
         return self._copy.target if self._copy and self._copy.done else None
 
-    def is_hopeless(self) -> bool:
-        present = {
-            address: status.voter
+    def is_hopeless(self, own: PeerStatus) -> bool:
+        present: dict[str, Elector] = {
+            address: status
             for address, status in self._peers.reachable.items()
             if status.boot in self.ballot.roster and status.promised <= self.ballot.term
         }
-        present[self._peers.me] = self._log.voter
+        present[self._peers.me] = own
         if self._unconfirmed is not None:
             return not self._promises.keys() <= present.keys()
         # A promise overrules a status, which may be older or newer than it.
-        voters = present | {address: p.voter for address, p in self._promises.items()}
+        electors = {**present, **self._promises}
         others = (x.position.length for x in self._peers.reachable.values() if x.sender in present)
         is_short = lack_entries([self._log.outline.length, *others], self._peers, self._lineage)
-        return is_short or not self._peers.can_elect(voters.values())
+        return is_short or not self._peers.can_elect(electors.values())
 
     def receive(self, message: Message) -> None:
         match message:
@@ -114,7 +117,7 @@ class Candidate:
         lengths = (each.outline.length for each in self._promises.values())
         if lack_entries(lengths, self._peers, self._lineage):
             return
-        if self._peers.can_elect([each.voter for each in self._promises.values()]):
+        if self._peers.can_elect(self._promises.values()):
             # Rule 4. A member that has lost its disk since it promised has another boot id.
             self._unconfirmed = self._promises.keys() - {self._peers.me}
             self.tick()
@@ -123,6 +126,6 @@ class Candidate:
     def _copy_if_confirmed(self) -> None:
         if not self._unconfirmed:
             promises = list(self._promises.values())
-            best = promises[most_advanced([(p.outline.position, p.ending) for p in promises])]
+            best = promises[most_advanced([(p.position, p.ending) for p in promises])]
             self._copy = LogCopy(self._log, best.outline, self._peers.me, best.sender, self._send)
             self._copy.pull()

@@ -9,16 +9,19 @@ that with its promise. So every majority of the earlier list has one that knows 
 
 So it is with a new ledger at an old address. It votes only after a majority of the others have
 promised in a ballot that names it, so every majority that has the former one has one that knows.
+That holds for a majority of voters too: the former one's memory vouches only for its own disk.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from itertools import combinations
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from samestep.core.seats import name_of
-from samestep.protocol.consensus.messages import Lists, PeerStatus
+from samestep.protocol.consensus.messages import Elector, Lists, PeerStatus
 
 LEFT_OUT = "none"  # The company of a ledger that its host has run coordinators without.
+
+E = TypeVar("E", bound=Elector)
 
 
 class Service(NamedTuple):
@@ -54,12 +57,28 @@ def lacking_most(names: set[str], present: Collection[Service], seats: int) -> s
     return {name for name in names if 2 * sum(name in x.names for x in present) <= seats}
 
 
+def count_votes(electors: Collection[Elector]) -> int:
+    """Rule 3: the most voters of which none has seen another displaced."""
+    return max(map(len, _sound_groups([each for each in electors if each.voter])))
+
+
+def may_be_late(status: PeerStatus, lists: Lists) -> bool:
+    """Whether it may be from before its successor came. A ballot must not name such a ledger."""
+    return any(
+        each.address == status.sender
+        and each.ledger_id != status.ledger_id
+        and each.last_term > status.echo
+        for each in lists[-1].sightings
+    )
+
+
 def is_minority(everyone: Collection[PeerStatus]) -> bool:
     """Whether the log that all these coordinators would adopt may lack commits."""
     best = _best(everyone)
     if _put_back(everyone):
         return True
-    if best[0].position.length <= 1 or not all(each.heritage for each in best):
+    has_had_leader = not all(each.heritage for each in best)
+    if best[0].position.length <= 1 or (has_had_leader and not _displaced(everyone)):
         return False
     return all(2 * len(_fellows(each, everyone)) <= len(everyone) for each in best)
 
@@ -70,18 +89,17 @@ def shortfall(everyone: Collection[PeerStatus]) -> str | None:
     if not is_minority(everyone) or any(each.heritage and each.heritage.suffices for each in best):
         return None
     first = min(best, key=lambda each: each.sender)
-    assert first.heritage
     old = "".join(f", and that of {each} is an older copy" for each in _put_back(everyone))
     later = sorted({name for each in everyone for name in _absent_lists(first, each, everyone)})
     if later:
         old += f", and the job may have gone on among {' or '.join(later)}"
-    for each in sorted(x.sender for x in everyone if _is_displaced(x, everyone)):
+    for each in _displaced(everyone):
         old += f", and another ledger has taken the place of the one that {each} has now"
+    remedy = first.heritage.remedy if first.heritage else "`samestep adopt`"
     return (
         f"the ledger of {first.sender} may lack commits, since the first hosts have only a "
         f"minority of the job's last {len(everyone)} ledgers{old}. Put the hosts with the others "
-        f"among the first of --hosts. To go on from this ledger, give {first.heritage.remedy} on "
-        "its host"
+        f"among the first of --hosts. To go on from this ledger, give {remedy} on its host"
     )
 
 
@@ -89,6 +107,10 @@ def _put_back(everyone: Collection[PeerStatus]) -> list[str]:
     """Those that once had commits which none of these has now."""
     longest = max(each.position.length for each in everyone)
     return sorted(x.sender for x in everyone if x.heritage and x.heritage.once_settled > longest)
+
+
+def _displaced(everyone: Collection[PeerStatus]) -> list[str]:
+    return sorted(each.sender for each in everyone if _is_displaced(each, everyone))
 
 
 def _best(everyone: Collection[PeerStatus]) -> list[PeerStatus]:
@@ -112,16 +134,20 @@ def _fellows(best: PeerStatus, everyone: Collection[PeerStatus]) -> set[str]:
         if not each.heritage
         or (_served_with(best, each) and not _absent_lists(best, each, everyone))
     ]
-    groups = (each for size in range(len(found) + 1) for each in combinations(found, size))
-    sound = (group for group in groups if not any(_is_displaced(each, group) for each in group))
+    sound = _sound_groups(found)
     return max(({name for each in group for name in _ledgers(each)} for group in sound), key=len)
+
+
+def _sound_groups(electors: Collection[E]) -> Iterator[tuple[E, ...]]:
+    groups = (each for size in range(len(electors) + 1) for each in combinations(electors, size))
+    return (group for group in groups if not any(_is_displaced(each, group) for each in group))
 
 
 def _ledgers(status: PeerStatus) -> tuple[str, ...]:
     return (status.heritage and status.heritage.ledgers) or (status.sender,)
 
 
-def _is_displaced(one: PeerStatus, witnesses: Collection[PeerStatus]) -> bool:
+def _is_displaced(one: Elector, witnesses: Collection[Elector]) -> bool:
     """Whether a ballot that is later than its log has had another ledger in its stead."""
     own = (x.address for stay in one.lists for x in stay.sightings if x.ledger_id == one.ledger_id)
     addresses = {one.sender, *own}

@@ -171,6 +171,7 @@ class PeerStatus(_Message):
     most_settled: int = 0  # The most entries that a seat's ledger has claimed to the sender.
     lists: Lists = NO_LISTS
     ledger_id: int = 0  # An emptied disk has a new one, and a backup has not.
+    echo: int = 0  # The highest promise that it has heard of.
     filler: bytes = b""  # So that it is not heard over a link that carries only small packets.
 
 
@@ -183,6 +184,15 @@ class Promise(_Message):
     voter: bool
     outline: Outline
     ending: Ending
+    lists: Lists
+    ledger_id: int
+
+    @property
+    def position(self) -> Position:
+        return self.outline.position
+
+
+Elector = PeerStatus | Promise
 
 
 class Confirm(_Message):

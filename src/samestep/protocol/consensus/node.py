@@ -14,7 +14,7 @@ from typing import NamedTuple, Protocol
 
 from samestep.core.seats import Holding, Seats
 from samestep.protocol.consensus.election import Candidate, lack_entries, promise_of
-from samestep.protocol.consensus.heritage import is_minority, shortfall
+from samestep.protocol.consensus.heritage import count_votes, is_minority, may_be_late, shortfall
 from samestep.protocol.consensus.lineage import Lineage
 from samestep.protocol.consensus.log import Log, LogDisk, Write
 from samestep.protocol.consensus.messages import (
@@ -106,7 +106,7 @@ class Node:
         self._me, self._host, self._listener, self._random = me, host, listener, random
         self.heritage = heritage  # Only until the present coordinators have had a leader.
         self.had_minority = False  # Whether it stood without most of the job's last ledgers.
-        self._reported = 0
+        self._reported = self._echo = 0
         self._promise: Promise | None = None
         self._held_back: list[bytes] = []
         self._wish: tuple[str, str] | None = None  # Who is to leave, and who to come.
@@ -138,8 +138,8 @@ class Node:
 
     def challenge(self) -> None:
         """Start an election against a leader that is alive but of no use. Any election is safe."""
-        votes = [self.log.voter, *(status.voter for status in self.peers.reachable.values())]
-        if self.lead and self.peers.can_elect(votes) and not self._disk_trouble:
+        present = [self._status(None), *self.peers.reachable.values()]
+        if self.lead and self.peers.can_elect(present) and not self._disk_trouble:
             self._campaign()
             self._announce()
 
@@ -225,7 +225,7 @@ class Node:
             return None
         if leader:
             return f"cannot vote until it has copied the ledger from {leader}"
-        return self.refusal or self.peers.obstacle(self.log.voter)
+        return self.refusal or self.peers.obstacle(self._status(None))
 
     @property
     def refusal(self) -> str | None:
@@ -238,6 +238,9 @@ class Node:
         if self._disk_trouble:
             return
         if isinstance(message, PeerStatus):
+            self._echo = max(self._echo, message.promised)
+            if message.sender in self.peers.others and may_be_late(message, self.log.lists):
+                return
             self.lineage.hear(message)
             self.peers.note_call(message)
         if not self.lineage.admits(message.sender):
@@ -416,7 +419,7 @@ class Node:
             elif role.supporters() < self.peers.majority:
                 self._resign()
         elif isinstance(role, Candidate):
-            if role.is_hopeless():
+            if role.is_hopeless(self._status(None)):
                 self._start_over()
         elif self.leading:  # It has made a new set, whose members have yet to answer.
             if self._could_win():
@@ -430,8 +433,8 @@ class Node:
         self._announce()
 
     def _could_win(self) -> bool:
-        votes = [self.log.voter, *(status.voter for status in self.peers.free())]
-        return self.peers.can_elect(votes) and not (self._shortfall() or self._lacks_entries())
+        free = [self._status(None), *self.peers.free()]
+        return self.peers.can_elect(free) and not (self._shortfall() or self._lacks_entries())
 
     def _lacks_entries(self) -> bool:
         others = (status.position.length for status in self.peers.free())
@@ -442,11 +445,9 @@ class Node:
 
     def _starting_anew(self) -> list[PeerStatus]:
         """Every coordinator's status, if all are there and they have no majority of voters."""
-        peers, others = self.peers, self.peers.reachable.values()
-        voters = self.log.voter + sum(status.voter for status in others)
-        if voters >= peers.majority or not peers.is_seated or len(others) < len(peers.others):
-            return []
-        return [self._status(None), *others]
+        peers, present = self.peers, [self._status(None), *self.peers.reachable.values()]
+        is_everyone = peers.is_seated and len(present) == len(peers.coordinators)
+        return present if is_everyone and count_votes(present) < peers.majority else []
 
     def _rank(self) -> int:
         """How many peers should stand first. A longer log has less to copy, and ties go by name."""
@@ -517,7 +518,7 @@ class Node:
         lacks = its.lacks_machines if its else self.leading and self.lacks_machines
         ledgers = self.heritage, self.lineage.most_settled(peers.others), log.lists
         facts = *state, *news, lacks, peers.slack, *ledgers
-        return PeerStatus(self._me, peers.seats, *facts, ledger_id=log.ledger_id)
+        return PeerStatus(self._me, peers.seats, *facts, ledger_id=log.ledger_id, echo=self._echo)
 
     # Telling the listener.
 

@@ -7,7 +7,8 @@ paused or starved does not wake up blaming everybody else.
 from collections.abc import Collection
 
 from samestep.core.seats import Seats
-from samestep.protocol.consensus.messages import PeerStatus, Refuse
+from samestep.protocol.consensus.heritage import count_votes
+from samestep.protocol.consensus.messages import Elector, PeerStatus, Refuse
 
 SILENCE_TICKS = 10
 _BYTES_IN_A_TICK, _MOST_SLACK = 64 << 10, 600
@@ -108,12 +109,12 @@ class Peers:
         """The reachable peers that hear no other leader."""
         return [s for s in self.reachable.values() if s.leader in (None, self.me)]
 
-    def can_elect(self, voters: Collection[bool]) -> bool:
-        """Rule 3, given one flag for each member of a set: a majority of voters, or everyone."""
-        is_enough = sum(voters) >= self.majority or len(voters) == len(self.coordinators)
+    def can_elect(self, these: Collection[Elector]) -> bool:
+        """Rule 3: a majority of voters, or everyone."""
+        is_enough = len(these) == len(self.coordinators) or count_votes(these) >= self.majority
         return is_enough and self.is_seated
 
-    def obstacle(self, voter: bool) -> str:
+    def obstacle(self, own: PeerStatus) -> str:
         """Why there is no leader, in words for the operator."""
         if not self.is_seated:
             return f"it has no seat, and the job's coordinators are {','.join(self.coordinators)}"
@@ -123,18 +124,18 @@ class Peers:
                 f"{','.join(self.stranger.seats.lists[0])} and {self.me} with "
                 f"{','.join(self.coordinators)}; give them all the same list"
             )
-        voters = [voter, *(status.voter for status in self.reachable.values())]
-        if self.can_elect(voters):
+        present = [own, *self.reachable.values()]
+        if self.can_elect(present):
             return "an election is under way"
         missing = ", ".join(address for address in self.others if address not in self.reachable)
-        if all(voters):
+        if (votes := count_votes(present)) == len(present):
             return (
                 f"no leader can be elected without {self.majority} of the "
                 f"{len(self.coordinators)} coordinators; cannot reach {missing}"
             )
         return (
             f"no leader can be elected without {self.majority} voters or all "
-            f"{len(self.coordinators)} coordinators, and {sum(voters)} of those in reach can vote "
+            f"{len(self.coordinators)} coordinators, and {votes} of those in reach can vote "
             f"(after a first start, a reboot or a changed disk, none can until it has caught up); "
             f"start {missing}, with an empty folder if its own is lost"
         )
