@@ -35,7 +35,7 @@ def test_no_commit_is_lost_with_a_host_that_dies_in_an_election(monkeypatch):
             run_seed("elections", seed)
 
 
-@pytest.mark.parametrize("seed", [15, 39])
+@pytest.mark.parametrize("seed", [37, 105])
 def test_a_host_makes_no_majority_once_its_double_has_served(seed, monkeypatch):
     assert run_seed("doubles", seed)["host swapped"]
     monkeypatch.setattr(heritage, "_is_displaced", lambda *_: False)

@@ -126,6 +126,6 @@ class Candidate:
     def _copy_if_confirmed(self) -> None:
         if not self._unconfirmed:
             promises = list(self._promises.values())
-            best = promises[most_advanced([(p.position, p.ending) for p in promises])]
+            best = promises[most_advanced([(p.outline.position, p.ending) for p in promises])]
             self._copy = LogCopy(self._log, best.outline, self._peers.me, best.sender, self._send)
             self._copy.pull()
