@@ -8,7 +8,7 @@ Terms do not overlap: the simulator has that. The sets, the guard's names for th
 choice of a log are the real ones.
 
 One disk may be emptied, at any time. No launch has three empty disks, and no ledger is adopted.
-With a third number, so many times a host gives its address to the one that has none, with no reboot.
+With a third number, so many times a host gives its address to the one that has none. None reboots.
 """
 
 import sys
