@@ -18,6 +18,7 @@ from samestep.client import Target
 from samestep.core import entries
 from samestep.core.errors import Exit, Unavailable
 from samestep.core.messages.agents import ResizeRequest, StopRequest
+from samestep.core.next_views import with_whole_views
 from samestep.launcher.local import reserve_port
 from samestep.launcher.run_folder import RunFolder
 from samestep.storage.ledger import most_advanced_log
@@ -272,7 +273,7 @@ class Cluster:
     def ledger(self, kind):
         """The entries of one kind, once the job is closed."""
         payloads = most_advanced_log(RunFolder(self.folder).ledgers()).payloads
-        return [entry for entry in map(entries.decode, payloads) if isinstance(entry, kind)]
+        return [x for x in with_whole_views(map(entries.decode, payloads)) if isinstance(x, kind)]
 
     def until(self, condition, what="a condition"):
         give_up = time.monotonic() + PATIENCE_S

@@ -60,6 +60,7 @@ from samestep.core.messages.status import (
     Presence,
     StatusRequest,
 )
+from samestep.core.next_views import shortened
 from samestep.core.os_text import storable
 from samestep.core.seats import Seats
 from samestep.protocol import evidence
@@ -316,7 +317,7 @@ class Coordinator:
     # The replica's listener.
 
     def learned(self, index: int, payload: bytes) -> None:
-        entry = entries.decode(payload)
+        entry = self._history.whole(entries.decode(payload))
         self._history.apply(index, entry)
         self._learned = index + 1
         self.replica.seal(is_sealed=self._is_spent)
@@ -486,6 +487,7 @@ class Coordinator:
         if isinstance(entry, View):
             shared, launch = storable(self._shared_name), self._launches.of_job()
             entry = replace(entry, shared=shared, launch=launch and launch.as_recorded())
+            entry = shortened(self._history.view, entry)
         if isinstance(entry, Halt) and entry.code is Exit.USAGE and not self._learned:
             self.replica.confirm(partial(self._refuse_unrecorded, entry))
         elif isinstance(entry, Halt) and entry.code in GOOD and self._copy:

@@ -250,6 +250,8 @@ class View(Record, frozen=True, tag=2):
     tested_rank: int | None = None  # The self-test restores only this one from the checkpoint.
     # The last step in which a machine was blamed for a failure of the program, and its id.
     first_failure: tuple[int, int] | None = None
+    # If no roll was called, the dealing whose votes passed the step before `start`.
+    committed: int = 0
 
     @property
     def piece_sources(self) -> tuple[Machine, ...]:
@@ -262,6 +264,17 @@ class View(Record, frozen=True, tag=2):
     @property
     def world_size(self) -> int:
         return sum(machine.workers for machine in self.machines)
+
+
+class NextView(Record, frozen=True, tag=31):
+    """A view, less what it has in common with the last. See `core.next_views`."""
+
+    view: View
+    left: tuple[int, ...]  # Places in the last view.
+    joined: tuple[tuple[int, Machine], ...]  # Each after its place in this one.
+
+    def follows(self, last: View | None) -> bool:
+        return last is not None and last.number + 1 == self.view.number
 
 
 class Timing(Record, frozen=True):
@@ -633,6 +646,7 @@ Entry = (
     | Tie
     | Doubt
     | Relogged
+    | NextView
 )
 
 encode = msgspec.msgpack.Encoder().encode

@@ -8,6 +8,7 @@ from typing import TypeVar, overload
 from samestep.core import entries
 from samestep.core.entries import Commit, DataPhase, Entry, Start, StateCheck, View
 from samestep.core.errors import DataError, UsageError
+from samestep.core.next_views import with_whole_views
 from samestep.core.order.order import ORDER_VERSION, Order
 from samestep.core.order.steps import slots_at
 from samestep.core.os_text import as_given
@@ -30,7 +31,7 @@ class _Encoded(Sequence[Entry]):
         return len(self._payloads)
 
     def __iter__(self) -> Iterator[Entry]:
-        return map(entries.decode, self._payloads)
+        return with_whole_views(map(entries.decode, self._payloads))
 
     @overload
     def __getitem__(self, index: int) -> Entry: ...

@@ -11,7 +11,7 @@ from itertools import chain
 
 from msgspec.structs import replace
 
-from samestep.core.entries import Machine, Start, StateSource
+from samestep.core.entries import Machine, Start, StateSource, View
 from samestep.core.errors import Exit
 from samestep.protocol.data_plan import plan_of
 from samestep.protocol.halt import MustHalt
@@ -25,13 +25,20 @@ class Agreement:
     """Compares the members' programs, once in each view. No worker is admitted before that.
 
     Those that begin the view as followers are compared `later`, but before they contribute.
+    A change compares only the machines that are to get the state.
     """
 
-    def __init__(self, history: History, members: Collection[int], later: Collection[int]) -> None:
-        self._history, self._later = history, set(later)
-        self._unheard = set(members)
+    def __init__(self, history: History) -> None:
+        self._history, self._later, self._unheard = history, set[int](), set[int]()
         self._starts: dict[int, Start] = {}
         self._first: tuple[Start, Machine] | None = None
+
+    def enter_view(self, view: View, later: Collection[int]) -> None:
+        members = {machine.id for machine in view.machines}
+        kept = members.difference(view.behind, view.needy) if view.committed else ()
+        self._starts = {agent: x for agent, x in self._starts.items() if agent in kept}
+        self._first = self._first if self._starts else None
+        self._unheard, self._later = members - self._starts.keys(), set(later)
 
     @property
     def complete(self) -> bool:

@@ -10,6 +10,7 @@ from itertools import islice
 
 from msgspec.structs import astuple
 
+from samestep.core import next_views
 from samestep.core.entries import (
     MAX_METRICS,
     Break,
@@ -26,6 +27,7 @@ from samestep.core.entries import (
     Halt,
     Machine,
     Matched,
+    NextView,
     Pacing,
     Relogged,
     Resize,
@@ -293,7 +295,12 @@ class History:
     def skips(self, step: int) -> bool:
         return any(start <= step < stop for fork in self.forks for start, stop in fork.skips)
 
+    def whole(self, entry: Entry) -> Entry:
+        """The next entry as the code reads it."""
+        return next_views.whole(self.view, entry) if isinstance(entry, NextView) else entry
+
     def apply(self, index: int, entry: Entry) -> None:
+        entry = self.whole(entry)
         self.length = index + 1
         self.rows.add(index, entry, self.restored_at)
         self.runs.apply(entry)

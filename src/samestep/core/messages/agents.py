@@ -16,6 +16,7 @@ from samestep.core.entries import (
     Budget,
     LateMetrics,
     Machine,
+    NextView,
     Policy,
     Record,
     Run,
@@ -110,6 +111,7 @@ class Directive(Record, frozen=True, tag=True):
     gaps: tuple[int, ...] = ()  # Likewise.
     piece_gaps: tuple[tuple[int, int], ...] = ()  # Each after its piece. See `SeekFlip`.
     all_try: bool = False  # Every holder of a piece tries its update, since one is a suspect.
+    asked: tuple[int, ...] | None = None  # With `WAIT`, the agents that are to answer. None: all.
     void: bool = False  # At a roll call: this step's results were spoilt, so forget them.
     voids: int = 0  # Whenever this rises, likewise. See `AuditRecord`.
     audit: Audit | None = None
@@ -119,12 +121,15 @@ class Directive(Record, frozen=True, tag=True):
     dealing: int = 0  # Zero until this leader has dealt.
     committed: int = 0  # The dealing under which the step before has passed.
 
+    def asks(self, agent: int) -> bool:
+        return self.action is Action.WAIT and (self.asked is None or agent in self.asked)
+
 
 class HeartbeatReply(Record, frozen=True, tag=True):
     """The leader's answer to one agent's heartbeat. It has the view if the agent may lack it."""
 
     directive: Directive
-    view: View | None = None
+    view: View | NextView | None = None
     discard: tuple[tuple[int, int], ...] = ()  # Those of the agent's `files` to delete.
     # For a spare that is to start the program now: its first rank to be, and the world size.
     invitation: tuple[int, int] | None = None

@@ -10,7 +10,8 @@ committed, which `consensus.lineage` relies on. The leader is always in one of t
     Running     a Commit                                Running, at the next step
     Running     a Start, Checkpoint or Finish           Running, at the same step
     Running     a Break, Trial, Doubt, Finding or Tie   RollCall
-    Running     a fault, lateness, a resize or a notice RollCall
+    Running     a fault                                 RollCall
+    Running     other machines, as a step passes        Change, a RollCall that asks only a few
     either      a Halt                                  RollCall, with nobody until the next Run
 
 So every recovery is the same: each member says which state it holds, and a new view follows.
@@ -55,6 +56,7 @@ from samestep.protocol.leader.membership.cover import Cover
 from samestep.protocol.leader.membership.newcomers import Newcomers
 from samestep.protocol.leader.membership.shortage import Shortage
 from samestep.protocol.leader.notices import Notices
+from samestep.protocol.leader.recovery.change import Change
 from samestep.protocol.leader.recovery.roll_call import EndOfView, RollCall
 from samestep.protocol.leader.steps.running import Running
 from samestep.protocol.leader.term import Term
@@ -272,6 +274,8 @@ class Leader:
                 decision = replace(self._halt(halt.exit_order), acquits=acquits)
         if decision is None or isinstance(decision, EndOfView):
             self._end_view(decision)
+            if decision and decision.is_change:  # It may have nobody to wait for.
+                self._decide()
         else:
             self._appended_at = self._port.now()
             self._port.append(decision)
@@ -327,7 +331,8 @@ class Leader:
     def _end_view(self, end: EndOfView | None) -> None:
         if end is not None:
             if story := self.newcomers.story:
-                end = end._replace(reason=story, planned=False)
+                end = end._replace(reason=story, planned=False, is_change=False)
             if self.newcomers.has_spoilt:
                 self.term.directive = replace(self.term.directive, void=True)
-            self._phase = RollCall(self.term, self._cover, end)
+            phase = Change if end.is_change and not self.newcomers.has_spoilt else RollCall
+            self._phase = phase(self.term, self._cover, end)

@@ -10,6 +10,8 @@ from samestep.core.entries import Commit, Machine, StateCheck, View
 from samestep.core.errors import Cause
 from samestep.core.messages.agents import Action, Directive, Heartbeat, HeartbeatReply
 from samestep.core.messages.barriers import Stand
+from samestep.core.next_views import shortened
+from samestep.protocol.agreement import Agreement
 from samestep.protocol.history import History
 from samestep.protocol.leader.checkpoints.checkpoint_schedule import CheckpointSchedule
 from samestep.protocol.leader.checkpoints.copies import Copies
@@ -75,6 +77,7 @@ class Term:
         )
         self.members: dict[int, Machine] = {}  # By agent id. There are none after a halt.
         self.first_failure = view.first_failure if view else None  # See `View`.
+        self.agreement = Agreement(history)
         self.deadlines = Deadlines()
         self.delivery = Delivery(port, history)
         self.checkpoint_schedule = CheckpointSchedule(history)
@@ -101,6 +104,8 @@ class Term:
         """Call when the ledger has a new view or a halt."""
         view = None if self.history.halt else self.history.view
         self.members = {machine.id: machine for machine in view.machines} if view else {}
+        last = self.history.recent_views[-2] if len(self.history.recent_views) > 1 else None
+        self._short_view = self.history.view and shortened(last, self.history.view)
         self.released: set[int] = set()  # Those that have left with notice in this view.
         self._choice: _Choice | None = None
         self.pace.enter_view(view)
@@ -233,7 +238,8 @@ class Term:
         invitation, join = self.invitations.open.get(agent), schedule.join_for(agent)
         orders = unwanted, invitation, needed, join, entries, self.copies.orders.get(agent)
         self._rank_zero = heartbeat.rank_zero or self._rank_zero
-        self.port.send(agent, HeartbeatReply(self.directive, view, *orders, self._rank_zero))
+        news = self._short_view if view and heartbeat.view + 1 == view.number else view
+        self.port.send(agent, HeartbeatReply(self.directive, news, *orders, self._rank_zero))
 
     def order_copies(self) -> None:
         for agent in self.copies.review():

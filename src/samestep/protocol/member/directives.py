@@ -5,7 +5,7 @@ There is no separate message for a commit. When a directive of the same view nam
 the step that this machine voted for is in the ledger, and only then do the workers move on.
 """
 
-from samestep.core.entries import StateSource, View
+from samestep.core.entries import NextView, StateSource, View
 from samestep.core.messages.agents import (
     Action,
     Directive,
@@ -20,6 +20,7 @@ from samestep.core.messages.agents import (
 )
 from samestep.core.messages.evaluation import Answer, Grant
 from samestep.core.messages.metrics import MetricRows
+from samestep.core.next_views import whole
 from samestep.core.reduce.spec import spell
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.layout import contributors, ranks_by_place, vote_team
@@ -73,15 +74,19 @@ class Directives:
             case ExitOrder():
                 self._port.leave(message)
 
-    def _hear(self, directive: Directive, view: View | None, *, relay: bool) -> None:
+    def _hear(self, directive: Directive, view: View | NextView | None, *, relay: bool) -> None:
         context, local_workers = self._context, self._context.local_workers
         old = context.directive
         if (directive.term, directive.serial) <= (old.term, old.serial):
             return
         new_view = directive.view != old.view
+        if isinstance(view, NextView):
+            view = whole(context.view, view) if view.follows(context.view) else None
         if new_view and (view is None or view.number != directive.view):
             self._heartbeats.send()  # The reply will bring the view.
             return
+        if view is not None and new_view:
+            self._commit_before(view)
         context.dealing = max(context.dealing, directive.dealing)
         if view is not None and new_view:
             self._enter(view)
@@ -110,8 +115,18 @@ class Directives:
         context.meetings.review()  # A new view or the self-test may have replaced a worker.
         # In each view, the leader admits no worker until it has heard what all passed to `join`.
         awaited = new_view and local_workers.start is not None
-        if directive.action is Action.WAIT or directive.inquire or awaited:
+        if view is not None and view.committed and not self._heartbeats.trouble:
+            awaited &= context.me.id in (*view.behind, *view.needy)
+        if directive.asks(context.me.id) or directive.inquire or awaited:
             self._heartbeats.send()
+
+    def _commit_before(self, view: View) -> None:
+        """A change does not wait until the machines that have voted know of the commit."""
+        attempt = self._context.attempt
+        voted = (attempt.vote.dealing, attempt.vote.step) if attempt and attempt.vote else None
+        if attempt and voted == (view.committed, view.start - 1):
+            self._steps.commit(attempt, replayed=self._context.directive.replayed)
+            self._heartbeats.enlisted = True
 
     def _has_lost_unproven(self, directive: Directive) -> bool:
         """Such a machine may have spoilt this step's sums, and no leader need know of that."""
@@ -151,7 +166,8 @@ class Directives:
         context.view, context.policy = view, view.policy or context.policy
         context.place = place = view.machines.index(me) if me in view.machines else None
         self._has_served |= place is not None
-        self._heartbeats.forget_trouble()
+        if not (view.committed and last and place is not None):  # A change has not heard of it.
+            self._heartbeats.forget_trouble()
         if view.source is not StateSource.LIVE:
             self._heartbeats.forget_misfit()
         self._port.network.enter(view)

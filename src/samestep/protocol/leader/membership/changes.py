@@ -38,7 +38,7 @@ class Changes:
             self.parting = end
             self._term.roster.keep_slow()  # A fault in the meantime calls a swap off.
             return None
-        return end
+        return end and end._replace(is_change=True)
 
     def _due(self, step: int, *, needs_all: bool, tests: bool) -> EndOfView | None:
         """Between two steps, a new view loses no work."""
@@ -55,7 +55,8 @@ class Changes:
             if not departures.can_wait(term, step_s):
                 return self._departure()
         if self.resizing and (step == term.history.cursor or (self._grows_in_replay and not tests)):
-            return EndOfView(f"resizing to {term.wanted_machines} machines", resize=True)
+            reason = f"resizing to {term.wanted_machines} machines"
+            return EndOfView(reason, resize=True, surplus=tuple(self._surplus()))
         is_new = step == term.history.cursor
         if is_new and shards.should_move(term.history, self._view, self._cover.roles):
             return EndOfView("to place the sharded state anew", planned=True)
@@ -155,7 +156,7 @@ class Changes:
 
     def _leaves_one(self, end: EndOfView) -> bool:
         """Whether a resize or a swap may leave one worker, whose last passes none could match."""
-        leaving = {*end.leaving, *(self._surplus() if end.resize else ())}
+        leaving = {*end.leaving, *end.surplus}
         sizes = [each.workers for each in self._cover.contributors if each.id not in leaving]
         restarts = self._view.machines[0].id in leaving  # Another worker becomes rank 0.
         is_one = 0 < sum(sizes) <= 1 + restarts

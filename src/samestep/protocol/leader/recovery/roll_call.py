@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from samestep.core.entries import Machine, StateSource, View
 from samestep.core.errors import Exit
-from samestep.core.messages.agents import Action, Heartbeat, ResultList, Trust, Vote
+from samestep.core.messages.agents import Action, Directive, Heartbeat, ResultList, Trust, Vote
 from samestep.core.reduce.spec import spell
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import first_job_id
@@ -52,6 +52,8 @@ class EndOfView(NamedTuple):
     has_notice: bool = False  # Those machines are not slow but going, so it cannot be put off.
     is_takeover: bool = False  # The leader is new, and the members may be within a step.
     spoils_workers: bool = False  # Some may have wrong carried data, so the job must go back.
+    is_change: bool = False  # A step has just passed, so its votes may stand for answers.
+    surplus: tuple[int, ...] = ()  # The ids of the machines that a resize is to leave out.
 
 
 class RollCall:
@@ -88,8 +90,11 @@ class RollCall:
         term.checkpoint_schedule.cancel()
         term.roster.step_s = cover.lateness.usual_s
         waiting = replace(term.directive, action=Action.WAIT, save=False, inquire=False)
-        term.tell_all(replace(waiting, restart=rank_to_restart(term.history)))
+        self._call(replace(waiting, restart=rank_to_restart(term.history), asked=None))
         self._directive = term.directive
+
+    def _call(self, waiting: Directive) -> None:
+        self._term.tell_all(waiting)
 
     def welcome(self, heartbeat: Heartbeat) -> None:
         if heartbeat.policy != self._roster.policy:
@@ -111,7 +116,7 @@ class RollCall:
         self._answered_at = self._port.now()
         return self._unanswered <= self._excused
 
-    def decide(self, *, review: bool) -> View | None:
+    def decide(self, *, review: bool) -> View | EndOfView | None:
         """Returns the next view, or None while the job must wait. Raises `MustHalt`.
 
         With `review`, it stops waiting for the members that have gone silent.

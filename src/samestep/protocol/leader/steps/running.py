@@ -23,7 +23,6 @@ from samestep.core.messages.agents import (
     Trust,
     Vote,
 )
-from samestep.protocol.agreement import Agreement
 from samestep.protocol.layout import among_contributors, may_leave_one, vote_heads
 from samestep.protocol.leader.integrity import odd_states, proofs, retries, suspects
 from samestep.protocol.leader.integrity.audits import Audits
@@ -52,7 +51,7 @@ class Running:
         self._monitor = Monitor(term, view)
         self._audits = Audits(term, view)
         self._stopping = Stopping(term, view)
-        self._admitting = self._nears_stop = False
+        self._nears_stop = False
         term.next_dealing()
         self._tally = self._last_tally = Tally(term.dealing, view.start)
         self._misfit: Heartbeat | None = None  # The first that has one.
@@ -79,7 +78,9 @@ class Running:
         departures.review(term)
         self._has_lost_keeper = False
         self._cover.enter_view(view, needs_all=waits or self._needs_all(view.start))
-        self._agreement = Agreement(term.history, term.members, later=self._cover.following)
+        self._agreement = term.agreement
+        self._agreement.enter_view(view, later=self._cover.following)
+        self._admitting = bool(view.committed) and self._agreement.complete
         # Sharded steps are long, and under churn each may be the first of its view.
         is_new = view.start == term.unbegun == term.history.cursor > view.ahead
         if view.shards and view.source is StateSource.LIVE and is_new:
