@@ -57,9 +57,13 @@ def initial_state(salt):
     return _FEATURES[salt % RECORDS]
 
 
+def arrays_of(state):
+    """A real file also has a layer that never changes."""
+    return {"frozen": _FEATURES[0], "w": state}
+
+
 def snapshot(state, share=ALL):
-    """The state as a real file, which also has a layer that never changes."""
-    arrays = {"frozen": _FEATURES[0], "w": state}
+    arrays = arrays_of(state)
     return safetensors_file.write(arrays, {}, lambda size: np.empty(size, np.uint8), share=share)
 
 

@@ -181,6 +181,9 @@ class Agent(Process):
     def retire(self, local_rank):
         self.kill(local_rank)
 
+    def lender(self, local_rank):
+        return self.local_workers[local_rank].lenders.popleft()
+
     def is_paused(self, local_rank):
         return False
 

@@ -25,7 +25,6 @@ from samestep.core.messages.saving import Saved, digest_of_pieces
 from samestep.core.messages.shards import (
     Build,
     Declared,
-    DropRun,
     NewWeights,
     PieceDone,
     PieceSum,
@@ -34,7 +33,7 @@ from samestep.core.messages.shards import (
     Update,
     Writing,
 )
-from samestep.core.messages.workers import Admit, Committed, Contribution, Donate, Go
+from samestep.core.messages.workers import Admit, Committed, Contribution
 from samestep.core.order.steps import slots_at
 from samestep.core.reduce.arithmetic import DTYPE_CODES, checksum
 from samestep.core.reduce.spec import Spec
@@ -45,10 +44,10 @@ from samestep.protocol.member.shards import moves, sums
 
 from . import job as jobs
 from . import roles
+from .loans import LendingWorker
 from .referee import Referee
 from .roles import Agent
 from .stores import STORE, BlockDisk, StoreFaults, in_blocks, opened
-from .worker import Worker
 from .world import require
 
 LENGTHS, PIECE_BYTES = (200, 200, 3, 640, 200), 800
@@ -103,13 +102,12 @@ def difference_of(piece, old, new):
     return np.frombuffer(HEAD.pack(*ends) + coded.tobytes(), np.uint8).copy()
 
 
-class ShardedWorker(Worker):
-    _has_gradients = False
-
+class ShardedWorker(LendingWorker):
     def _join(self, joined):
         self._say(joined)
 
     def _for_pieces(self, message, data):
+        super()._for_pieces(message, data)
         referee = self.job.referee
         match message:
             case Admit():
@@ -123,10 +121,6 @@ class ShardedWorker(Worker):
                 require(self.go and run == self.go.run, f"{self.address} got room for another run")
                 self._room.append(data)
                 self._resume()
-            case DropRun() | Go():
-                self._has_gradients = False
-            case Donate():
-                self.world.events["snapshot beside gradients"] += self._has_gradients
             case PieceSum():
                 self._sum = data
             case Update(piece, writing):
@@ -140,7 +134,7 @@ class ShardedWorker(Worker):
                 task = self.go.assignment
                 wanted = changed(self.step, task.slots) if task.action is Action.RUN else []
                 require(sorted(self._new) == wanted, f"{self.address} missed new weights")
-                self._new, self._has_gradients = [], False
+                self._new = []
 
     def _update(self, piece, writing, state):
         def end():
@@ -195,7 +189,6 @@ class ShardedWorker(Worker):
             self._say(RoomWanted(self.go.run, lowest, sizes, sum(sizes), 4 * sum(LENGTHS)))
 
     def _give(self, slot, piece, data):
-        self._has_gradients = True
         spec = self.job.specs.sum(piece, self.go.assignment.slots)
         self._say(Contribution(self.go.run, spec, (slot, slot + 1)), data)
 

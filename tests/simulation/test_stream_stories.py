@@ -79,26 +79,25 @@ def test_that_would_catch_an_owner_that_takes_everything():
 
 
 def lose_a_worker_in_mid_step(balance, seed):
-    """Returns how often a machine has had both a snapshot and gradients.
+    """Returns how often a machine has had both a copy of the state and gradients.
 
-    Without `balance` it has room for new gradients, so only those of the old view count.
+    Without `balance` it has room for both. Then it counts the states that a step function gave.
     """
     job, both = begin(balance=balance, seed=seed), 0
-    assert job.world.run(100, lambda: job.referee.history.cursor)
-    job.world.run(0.2)
-    (agent := job.agents()[2]).local_workers[0].crash()
-    swarm = agent.member.context.swarm
+    swarm = (agent := job.agents()[3]).member.context.swarm
     swarm.receive = partial(agent.after, 0.3, swarm.receive)  # The state takes a while.
 
     def watch():
         nonlocal both
         for context in (agent.member.context for agent in job.agents()):
-            run = context.local_workers.all[0].run
-            if context.step and context.attempt and context.transfer.has_copy and run:
-                both += run.leaves_given > 0
+            if context.attempt and context.transfer.has_copy:
+                both += any(x.run and x.run.leaves_given for x in context.local_workers.all)
 
+    assert job.world.run(100, lambda: watch() or job.referee.history.cursor)
+    job.world.run(0.2)
+    agent.local_workers[0].crash()
     finish(job, watch)
-    return both if balance else job.world.events["snapshot beside gradients"]
+    return both if balance else job.world.events["state given in a step function"]
 
 
 @pytest.mark.parametrize(
@@ -108,7 +107,7 @@ def lose_a_worker_in_mid_step(balance, seed):
         (True, (Gate.review, "if has_copy and", "if False and")),
     ],
 )
-def test_a_donor_that_is_short_of_memory_has_no_gradients_beside_its_snapshot(balance, bug):
+def test_a_donor_leaves_its_run_and_no_copy_lies_beside_gradients(balance, bug):
     for seed in range(8):
         assert not lose_a_worker_in_mid_step(balance, seed)
         with plant(*bug):

@@ -110,10 +110,10 @@ class Worker(Process):
                         self.state = self.job.carried.state_in(data).view(np.float32).copy()
                 case Donate():
                     require(message.step == self.step, f"{self.address} lacks the state asked for")
-                    self._say(Donation(self.step), self.state)
+                    self._donate(message)
                 case GiveShare(step, share):
                     require(step == self.step, f"{self.address} lacks the share asked for")
-                    self._say(ShareGiven(step, share), program.snapshot(self.state, share))
+                    self._give_share(share)
                 case Fill():
                     own, found = self.state.view(np.uint8), []
                     for block, at in message.lacking:
@@ -150,6 +150,12 @@ class Worker(Process):
                     self.step, self.go = self.step + 1, None
                     self.job.referee.passes.began(self, self._rank)
                     self._begin_pass(fresh)
+
+    def _donate(self, _request):
+        self._say(Donation(self.step), self.state)
+
+    def _give_share(self, share):
+        self._say(ShareGiven(self.step, share), program.snapshot(self.state, share))
 
     def _deliver(self, batch):
         require(not self._body, f"{self.address} got metrics in the middle of a step")

@@ -14,6 +14,7 @@ from samestep.core.errors import Exit
 from samestep.core.messages.agents import ExitOrder
 from samestep.core.messages.workers import FromWorker, ToWorker
 from samestep.protocol.member.member import Member
+from samestep.transport.loans import Borrower
 from samestep.transport.memory import Bytes
 
 _CANNOT_RESTART = ExitOrder(Exit.FAILED, "the worker must be restarted, which needs `samestep run`")
@@ -46,6 +47,10 @@ class Caller:
     def send(self, local_rank: int, message: ToWorker, data: Bytes | None = None) -> None:
         if self._link is not None:
             self._link.send(message, data)
+
+    def lender(self, local_rank: int) -> Borrower:
+        assert self._link is not None
+        return self._link.take_borrower()
 
     def is_paused(self, local_rank: int) -> bool:
         return False  # Ctrl-Z is the user's own wish.

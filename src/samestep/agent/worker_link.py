@@ -5,10 +5,11 @@ from asyncio import AbstractEventLoop, Future
 from collections import deque
 from collections.abc import Callable
 
-from samestep.core.messages.workers import Contribution, FromWorker, ToWorker
+from samestep.core.messages.workers import Contribution, Donation, FromWorker, ShareGiven, ToWorker
 from samestep.protocol.member.member import NOTHING
 from samestep.transport.array_lender import ArrayLender, Envelope
 from samestep.transport.link import Link
+from samestep.transport.loans import Borrower
 from samestep.transport.memory import Bytes, region_of
 
 _SENT_IN_A_TURN = 1024  # Heartbeats must leave while a step's many results do.
@@ -24,6 +25,7 @@ class WorkerLink:
     ) -> None:
         lender = self._lender = ArrayLender(writable=True)
         self._loop, self._sent = loop, 0
+        self._borrower: Borrower | None = None  # For the `Lent` of the message in hand.
         self._unsent: deque[tuple[ToWorker, Bytes | None]] = deque()
 
         def receive(link: Link, envelope: Envelope[FromWorker], _: object) -> None:
@@ -32,9 +34,18 @@ class WorkerLink:
             if region and isinstance(envelope.message, Contribution):
                 # It goes to no other process, and there is one for each key of each worker.
                 region.close_file()
+            if isinstance(envelope.message, Donation | ShareGiven) and envelope.message.lent:
+                self._borrower = Borrower(loop, link.descriptors)
             on_message(envelope.message, NOTHING if data is None else data)
+            if self._borrower is not None:
+                self.take_borrower().close()
 
         self.link = Link(loop, sock, Envelope[FromWorker], receive, lambda *_: on_close())
+
+    def take_borrower(self) -> Borrower:
+        assert self._borrower is not None
+        borrower, self._borrower = self._borrower, None
+        return borrower
 
     def send(self, message: ToWorker, data: Bytes | None = None) -> None:
         if not self.link.closed:

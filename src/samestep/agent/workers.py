@@ -28,6 +28,7 @@ from samestep.system.cores import confine
 from samestep.system.effort import Efforts, is_paused
 from samestep.system.log_files import LogFiles
 from samestep.system.notice import Notice
+from samestep.transport.loans import Borrower
 from samestep.transport.memory import Bytes
 
 log = logging.getLogger(__name__)
@@ -137,6 +138,9 @@ class WorkerProcesses:
 
     def send(self, local_rank: int, message: ToWorker, data: Bytes | None = None) -> None:
         self._workers[local_rank].link.send(message, data)
+
+    def lender(self, local_rank: int) -> Borrower:
+        return self._workers[local_rank].link.take_borrower()
 
     def is_paused(self, local_rank: int) -> bool:
         return is_paused(self._workers[local_rank].process.pid)

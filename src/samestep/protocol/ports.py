@@ -125,6 +125,15 @@ class DataPath(Protocol):
         """By agent id, the seconds that a round trip took when chunks were last sent, or 0."""
 
 
+class Lender(Protocol):
+    """The worker's end of one `Lent`."""
+
+    def read(self, index: int, into: Bytes, then: Callable[[bool], None]) -> None:
+        """Reads end in their order. One fails if the block has changed, or the loan is over."""
+
+    def close(self) -> None: ...
+
+
 class Workers(Protocol):
     """The machine's worker processes, each known by its local rank."""
 
@@ -135,6 +144,9 @@ class Workers(Protocol):
 
     def retire(self, local_rank: int) -> None:
         """Like `kill`, but it closes its files, and before the next one here begins."""
+
+    def lender(self, local_rank: int) -> Lender:
+        """Call at most once, while a message of that worker's with a `Lent` is in hand."""
 
     def is_paused(self, local_rank: int) -> bool:
         """Whether a signal has stopped the process."""
@@ -163,6 +175,7 @@ class SaveOrder(NamedTuple):
     pieces: Mapping[int, Block] = {}  # By number, those of a sharded state that it has `put`.
     piece_count: int = 0
     edition: int = 0  # See `SavePlan`.
+    tensors: tuple[Block, ...] = ()  # If it has `put` all of them, `state` is only the header.
 
 
 class Disk(Protocol):

@@ -37,7 +37,7 @@ def copy_all(pairs: Sequence[tuple[Array, Array]]) -> None:
             pieces += zip(_cut(target), _cut(source), strict=True)
         else:
             pieces.append((target, source))
-    _share(lambda pair: _copy(*pair), pieces, sum(target.nbytes for target, _ in pieces))
+    on_threads(lambda pair: _copy(*pair), pieces, sum(target.nbytes for target, _ in pieces))
 
 
 def copy_changed(pairs: Sequence[tuple[Array, Array]]) -> None:
@@ -78,7 +78,7 @@ def _scan_on_host(arrays: Sequence[Array]) -> list[tuple[int, bool]]:
         for found, array in zip(totals, arrays, strict=True)
         for number, piece in enumerate(_cut(array) if array.flags.c_contiguous else [array])
     ]
-    _share(lambda piece: piece[0].append(scan_one(*piece[1:])), pieces, nbytes)
+    on_threads(lambda piece: piece[0].append(scan_one(*piece[1:])), pieces, nbytes)
     return [(sum(x for x, _ in found) % 2**64, any(x for _, x in found)) for found in totals]
 
 
@@ -103,7 +103,7 @@ def _cut(array: Array) -> list[Array]:
     return [flat[start : start + length] for start in range(0, len(flat), length)]
 
 
-def _share(work: Callable[[Piece], None], pieces: list[Piece], nbytes: int) -> None:
+def on_threads(work: Callable[[Piece], None], pieces: list[Piece], nbytes: int) -> None:
     left, cores = iter(pieces), sorted(os.sched_getaffinity(0))
     count = min(nbytes // _PIECE_BYTES, _MAX_THREADS, len(cores))
 

@@ -51,7 +51,7 @@ def cut(order: SaveOrder) -> Cut:
     del entries[METADATA]
     spans, own = listing.share_of(sizes := sizes_in(entries), order.share)
     is_small = sum(sizes) <= listing.WHOLE_BYTES
-    own = own[:0] if is_small and order.gathered is None else own
+    own = own[:0] if order.tensors or (is_small and order.gathered is None) else own
     low = spans[own[0]].start if own and len(data) < sum(sizes) else 0
     tensors = [data[spans[n].start - low : spans[n].stop - low] for n in own]
     assert [len(each) for each in tensors] == [len(spans[n]) for n in own]

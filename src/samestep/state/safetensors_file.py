@@ -53,10 +53,7 @@ def write(
 
     With `share`, only that share's blocks follow the header. `carried` bytes come last.
     """
-    if carried:
-        name = carried_prefix(arrays) + "0"
-        arrays = {**arrays, name: np.frombuffer(carried, np.uint8)}
-        metadata = {**metadata, CARRIED: json.dumps([name])}
+    arrays, metadata = with_carried(arrays, metadata, carried)
     entries = entries_of(arrays, metadata)
     names = list(entries)[1:]
     prefix = head_of(entries)
@@ -69,9 +66,19 @@ def write(
         array, (start, end) = arrays[name], entries[name]["data_offsets"]
         if (first := max(start, low)) < (last := min(end, high)):
             target = data[first - low : last - low].view(array.dtype)
-            pairs += _run_of(array, (first - start) // array.itemsize, target)
+            pairs += run_of(array, (first - start) // array.itemsize, target)
     copy(pairs)
     return buffer
+
+
+def with_carried(
+    arrays: Mapping[str, NDArray[Any]], metadata: Mapping[str, str], carried: bytes
+) -> tuple[Mapping[str, NDArray[Any]], Mapping[str, str]]:
+    if not carried:
+        return arrays, metadata
+    name = carried_prefix(arrays) + "0"
+    arrays = {**arrays, name: np.frombuffer(carried, np.uint8)}
+    return arrays, {**metadata, CARRIED: json.dumps([name])}
 
 
 def entries_of(arrays: Mapping[str, NDArray[Any]], metadata: Mapping[str, str]) -> dict[str, Any]:
@@ -91,7 +98,7 @@ def entries_of(arrays: Mapping[str, NDArray[Any]], metadata: Mapping[str, str]) 
     return entries
 
 
-def _run_of(source: NDArray[Any], first: int, target: NDArray[Any]) -> Pairs:
+def run_of(source: NDArray[Any], first: int, target: NDArray[Any]) -> Pairs:
     """What copies elements from `first` on, in C order, to a flat target, whatever the strides."""
     if target.size == source.size:
         return [(target.reshape(source.shape), source)]
@@ -101,11 +108,11 @@ def _run_of(source: NDArray[Any], first: int, target: NDArray[Any]) -> Pairs:
     row, column = divmod(first, width)
     if column or target.size < width:
         size = min(width - column, target.size)
-        pairs = _run_of(source[row], column, target[:size])
+        pairs = run_of(source[row], column, target[:size])
     else:
         size = target.size // width * width
-        pairs = _run_of(source[row : row + size // width], 0, target[:size])
-    return pairs + _run_of(source, first + size, target[size:])
+        pairs = run_of(source[row : row + size // width], 0, target[:size])
+    return pairs + run_of(source, first + size, target[size:])
 
 
 def sizes_in(entries: Mapping[str, Any]) -> list[int]:

@@ -33,6 +33,7 @@ from samestep.state.departed import Departed
 from samestep.state.digest import layout_digests
 from samestep.state.identities import Identities
 from samestep.state.jax.forms import Forms
+from samestep.state.lent_blocks import LentBlocks
 from samestep.state.mapped_files import MappedFiles
 from samestep.state.objects import OF_THE_RANK, Objects
 from samestep.state.outside.guard import Guard
@@ -186,6 +187,13 @@ class State:
         carried: bytes = b"",
     ) -> NDArray[np.uint8]:
         """Writes the state as a safetensors file, into the buffer from one call of `allocate`."""
+        return safetensors_file.write(*self._file(links), allocate, share=share, carried=carried)
+
+    def lend(self, links: str, share: tuple[int, int], carried: bytes) -> LentBlocks:
+        """The blocks of that same file, which stay in the state's arrays."""
+        return LentBlocks(*safetensors_file.with_carried(*self._file(links), carried), share)
+
+    def _file(self, links: str) -> tuple[Arrays, dict[str, str]]:
         tree, flat = self._flatten()
         record = self._record(flat) | {"sharded_axes": self.sharded_axes}
         self._check_surroundings(flat)
@@ -209,8 +217,7 @@ class State:
             if value:
                 metadata[key] = json.dumps(value, separators=(",", ":"))
         metadata |= {LINKS: links} if links else {}
-        arrays = {name: array for name, array in flat.arrays.items() if name not in repeated}
-        return safetensors_file.write(arrays, metadata, allocate, share=share, carried=carried)
+        return {name: x for name, x in flat.arrays.items() if name not in repeated}, metadata
 
     def fill(self, target: NDArray[np.uint8], lacking: dict[Block, int]) -> tuple[Block, ...]:
         """Writes those blocks of another snapshot that it has too, each at its offset."""

@@ -21,13 +21,13 @@ class ShareWriter:
         if cut.whole and not order.piece_count:
             return Saved(*request, store.save(order.step, *cut.whole, job=job))
         parts = [[each] for each in cut.tensors]
-        blocks, count = store.put(order.step, parts, job=job, base=order.base), len(cut.tensors)
+        blocks = order.tensors or store.put(order.step, parts, job=job, base=order.base)
         pieces = dict(order.pieces)
         if order.gathered is not None:
             rest = order._replace(state=order.state[:0].copy(), gathered=None, pieces={})
             head = [[part.copy() for part in each] for each in cut.head]  # This frees the share.
             self._waiting = rest, cut._replace(whole=[], head=head, tensors=[])
-            if count == cut.total and len(pieces) == order.piece_count:
+            if len(blocks) == cut.total and len(pieces) == order.piece_count:
                 in_order = tuple(pieces[number] for number in range(len(pieces)))
                 return self.join(store, Join(*request, blocks, in_order), job=job)
         share = Share(cut.layout, cut.first, cut.total, blocks, pieces, order.piece_count)

@@ -14,19 +14,21 @@ from functools import cache
 from typing import Any, NoReturn, cast
 
 import numpy as np
+from msgspec.structs import replace
 
 from samestep.core.errors import Exit, JobFailed
 from samestep.core.listing import ALL
-from samestep.core.messages.agents import ExitOrder
+from samestep.core.messages.agents import Action, ExitOrder
 from samestep.core.messages.barriers import Reached
 from samestep.core.messages.evaluation import Answer, Grant
 from samestep.core.messages.gathering import BlobId
 from samestep.core.messages.meeting import Meet, Met
 from samestep.core.messages.metrics import MetricRows
-from samestep.core.messages.shards import DropRun, Echo, ToHolder
+from samestep.core.messages.shards import DropRun, NewWeights, ToHolder
 from samestep.core.messages.workers import (
     Began,
     CarriedBytes,
+    Committed,
     Donate,
     Donation,
     Ending,
@@ -39,6 +41,7 @@ from samestep.core.messages.workers import (
     GiveDigests,
     GiveShare,
     Go,
+    Lent,
     Result,
     ShareGiven,
     ToWorker,
@@ -54,6 +57,7 @@ from samestep.transport.channel import Channel
 from samestep.transport.memory import Bytes
 from samestep.worker.compilers import allow_deep_graphs
 from samestep.worker.leaving.quietly import exit_quietly
+from samestep.worker.lending import Lending
 from samestep.worker.seen import seen
 from samestep.worker.shifts import Shifts
 from samestep.worker.snapshot_memory import SnapshotMemory
@@ -93,6 +97,7 @@ class Session:
         self._exit_order: ExitOrder | None = None
         self._channel = Channel(descriptor, Envelope[ToWorker])
         self._lender = ArrayLender(writable=False)
+        self._lending = Lending()
         self._deferred: deque[tuple[ToWorker, Bytes | None]] = deque()
 
     def queue(self, message: FromWorker, data: Bytes | None = None) -> None:
@@ -145,6 +150,8 @@ class Session:
                 assert self.deliver is not None
                 self.deliver(message)
             else:
+                if self.serve_piece:
+                    self._note_sharded(message)
                 self.waited_s += time.perf_counter() - began
                 return message, data
 
@@ -161,22 +168,28 @@ class Session:
         return state
 
     def snapshot(self, step: int, share: tuple[int, int] = ALL, carried: bytes = b"") -> Bytes:
-        """That of step 0 has no links, since the ledger has its digest."""
         assert self.state is not None
-        links = self.links() if self.links and step else self.state.links
-        allocate = self._make_room if self.serve_piece else self.snapshots.allocate
-        return self.state.snapshot(allocate, links, share, carried)
+        return self.state.snapshot(self.snapshots.allocate, self._links_at(step), share, carried)
 
-    def _make_room(self, size: int) -> Bytes:
-        """A sharded job's snapshot takes the place of its idle gradients, and is not kept."""
-        self._echo()
-        self.pool.trim()
-        self._echo()
-        return memory.as_gift(memory.allocate(size))
+    def _links_at(self, step: int) -> str:
+        """The state of step 0 has none, since the ledger has its digest."""
+        assert self.state is not None
+        return self.links() if self.links and step else self.state.links
 
-    def _echo(self) -> None:
-        self.tell(Echo())
-        self._read_only(Echo)
+    def _lend(self, answer: Donation | ShareGiven, share: tuple[int, int], carried: bytes) -> None:
+        assert self.state is not None
+        blocks = self.state.lend(self._links_at(answer.step), share, carried)
+        message = replace(answer, lent=Lent(blocks.blocks, blocks.heads))
+        with self._lending.lend(blocks, is_donation=isinstance(answer, Donation)) as theirs:
+            self._channel.queue(self._lender.wrap(message, None)[0], theirs)
+
+    def _note_sharded(self, message: ToWorker) -> None:
+        self.snapshots.expect(0)  # The gradients need the room of step 0's.
+        finishes = isinstance(message, Go) and message.assignment.action is Action.FINISH
+        if finishes:  # The code after the loop may do anything to the state.
+            self._lending.await_donations()
+        if finishes or isinstance(message, NewWeights | Committed):
+            self._lending.end()
 
     def give_carried(self, step: int) -> None:
         """Sends what the program carries outside its state, at most once for a step."""
@@ -304,14 +317,21 @@ class Session:
                 self.digests_step = step
             case GiveShare(step, share):
                 self.donated_step = step
-                self.queue(ShareGiven(step, share), self.snapshot(step, share))
-                self.flush()
+                if self.serve_piece:
+                    self._lend(ShareGiven(step, share), share, b"")
+                else:
+                    self.queue(ShareGiven(step, share), self.snapshot(step, share))
+                    self.flush()
             case _:
                 self.give_carried(request.step)
 
     def _donate(self, request: Donate) -> None:
         self.donated_step = step = request.step
         carried = self.donated_bytes(request) if step else b""
+        if request.may_lend and self.serve_piece:
+            self._lend(Donation(step, is_enough=carried is not None), ALL, carried or b"")
+            self._lending.give_first_if_need_be()
+            return
         if (snapshot := self.shifts.unshifted) is None:
             snapshot = self.snapshot(step, carried=carried or b"")
         elif carried:

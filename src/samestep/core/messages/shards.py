@@ -111,12 +111,8 @@ class Misfit(Record, frozen=True):
 
 
 class DropRun(Record, frozen=True, tag=True):
-    """Abandons the run at once, since a snapshot needs the room of its gradients."""
+    """Abandons the run at once, since a step function may have changed the state for a moment."""
 
 
-class Echo(Record, frozen=True, tag=True):
-    """The agent sends it back. Like any message, it tells of the memory that has been let go."""
-
-
-ToHolder = Build | PieceSum | Update | SeekFlip | NewWeights | Room | DropRun | Echo
-FromHolder = Declared | PieceDone | RoomWanted | Echo
+ToHolder = Build | PieceSum | Update | SeekFlip | NewWeights | Room | DropRun
+FromHolder = Declared | PieceDone | RoomWanted

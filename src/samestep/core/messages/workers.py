@@ -90,6 +90,7 @@ class Donate(Record, frozen=True, tag=True):
     step: int
     common: tuple[str, ...] = ()  # The carried data that is to come with it.
     checked_at: int = 0  # The last step whose check is in the ledger, which so knows of that data.
+    may_lend: bool = False  # See `Lent`.
 
 
 class GiveShare(Record, frozen=True, tag=True):
@@ -181,12 +182,23 @@ class Done(Record, frozen=True, tag=True):
     report: Report | None = None
 
 
+class Lent(Record, frozen=True):
+    """A sharded job's worker has copied nothing, and gives these blocks until the step's commit.
+
+    The message comes with a socket to ask for them. See `transport.loans`.
+    """
+
+    blocks: tuple[Block, ...]
+    heads: int  # So many are the header's.
+
+
 class Donation(Record, frozen=True, tag=True):
-    """Comes with the state."""
+    """Comes with the state, unless that is `lent`."""
 
     step: int
     sizes: tuple[int, ...] = ()  # Of its blocks.
     is_enough: bool = True  # False if a new worker may need carried data, which a copy lacks.
+    lent: Lent | None = None
 
 
 class Filled(Record, frozen=True, tag=True):
@@ -196,6 +208,7 @@ class Filled(Record, frozen=True, tag=True):
 class ShareGiven(Record, frozen=True, tag=True):
     step: int
     share: tuple[int, int]
+    lent: Lent | None = None
 
 
 class CarriedBytes(Record, frozen=True, tag=True):

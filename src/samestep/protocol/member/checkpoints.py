@@ -8,15 +8,18 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
+from samestep.core.blocks import Block
 from samestep.core.entries import StateSource, View
 from samestep.core.listing import ALL
 from samestep.core.messages.saving import Join, Saved, SavePlan
 from samestep.core.messages.workers import GiveShare, ShareGiven
 from samestep.core.reduce.combine import Bytes
 from samestep.protocol.layout import among_contributors, checkpoint_sharers, checkpoint_writers
+from samestep.protocol.member.blocks.loan import Loan
 from samestep.protocol.member.context import Context
 from samestep.protocol.member.gathering import Gathering
 from samestep.protocol.member.heartbeats import Heartbeats
+from samestep.protocol.member.shards.lent_saving import LentSaving
 from samestep.protocol.member.shards.saving import PieceSaving, share_of_pieces
 from samestep.protocol.member.state_transfer import StateTransfer
 from samestep.protocol.ports import Gathered, SaveOrder
@@ -33,9 +36,16 @@ class _Request:
     is_writer: bool
     state: Bytes | None = None
     gathered: Gathered | None = None
+    tensors: tuple[Block, ...] = ()  # See `SaveOrder`.
     pieces: PieceSaving | None = None
+    lent: LentSaving | None = None
     is_saving: bool = False
     is_joining: bool = False
+
+    @property
+    def parts(self) -> list[PieceSaving | LentSaving]:
+        """What a sharded job reads beside the step."""
+        return [each for each in (self.pieces, self.lent) if each is not None]
 
 
 class CheckpointWriter:
@@ -70,7 +80,7 @@ class CheckpointWriter:
             request.gathered = Gathered()
         if share and step and (placement := context.pieces.placement):
             wanted = share_of_pieces(placement, working, share)
-            saved = partial(self._pieces_saved, request)
+            saved = partial(self._part_saved, request)
             request.pieces = PieceSaving(context, wanted, self._moved, saved, self._heartbeats.fail)
         if share and not self._ask_worker(view, request):
             transfer.give(partial(self._take_state, request))
@@ -84,16 +94,24 @@ class CheckpointWriter:
     @property
     def holds_vote(self) -> bool:
         """Whether it has yet to get something that other machines keep only until the commit."""
-        gathering, pieces = self._context.gathering, self._latest.pieces
-        return bool((gathering and gathering.is_awaited) or (pieces and pieces.holds_vote))
+        gathering, parts = self._context.gathering, self._latest.parts
+        return bool(gathering and gathering.is_awaited) or any(x.holds_vote for x in parts)
 
     def advance(self) -> None:
-        if self._latest.pieces is not None:
-            self._latest.pieces.advance()
+        for part in self._latest.parts:
+            part.advance()
 
-    def given(self, message: ShareGiven, state: Bytes) -> None:
-        if (message.step, message.share) == (self._latest.step, self._latest.share):
-            self._take_state(self._latest, state)
+    def given(self, message: ShareGiven, state: Bytes | Loan) -> None:
+        request = self._latest
+        is_wanted = (message.step, message.share) == (request.step, request.share)
+        if not isinstance(state, Loan):
+            if is_wanted:
+                request.lent = None
+                self._take_state(request, state)
+        elif is_wanted and request.lent and request.pieces:
+            request.lent.begin(state, request.pieces.batch if request.share == ALL else None)
+        else:
+            state.close()
 
     def join(self, join: Join) -> None:
         request = self._latest
@@ -110,24 +128,28 @@ class CheckpointWriter:
         return (sharers.index(me), len(sharers)) if me in sharers else None
 
     def _ask_worker(self, view: View, request: _Request) -> bool:
-        """Returns False if the whole state is wanted, or has just been given to the workers."""
+        """Returns False if a whole snapshot is wanted, or has just been given to the workers."""
         step, workers = request.step, self._context.local_workers.all
         holders = [each for each in workers if each.can_donate and each.step == step]
         is_restored = step == view.start and view.source is not StateSource.LIVE
-        if request.share == ALL or is_restored or not (step and holders):
+        is_lent = request.pieces is not None
+        if (request.share == ALL and not is_lent) or is_restored or not (step and holders):
             return False
+        if is_lent:
+            then, failed = partial(self._take_state, request), partial(self._part_saved, request)
+            request.lent = LentSaving(self._context, then, failed, self._moved)
         holders = [each for each in holders if each.trusted] or holders
         giver = next((each for each in holders[::-1] if each.blocked), holders[-1])
         giver.owe_shares(1)
         self._context.port.workers.send(giver.local_rank, GiveShare(step, request.share))
         return True
 
-    def _take_state(self, request: _Request, state: Bytes) -> None:
+    def _take_state(self, request: _Request, state: Bytes, tensors: tuple[Block, ...] = ()) -> None:
         if not request.is_saving:
-            request.state = state
+            request.state, request.tensors = state, tensors
             self._write(request)
 
-    def _pieces_saved(self, request: _Request, error: str) -> None:
+    def _part_saved(self, request: _Request, error: str) -> None:
         if error:
             request.state, request.gathered, request.is_saving = None, None, True
             self._written(Saved(request.view, request.step, 0, error))
@@ -145,6 +167,7 @@ class CheckpointWriter:
             request.share,
             request.plan.base,
             edition=request.plan.edition,
+            tensors=request.tensors,
         )
         if (pieces := request.pieces) is not None:
             if not pieces.is_done:
@@ -160,7 +183,7 @@ class CheckpointWriter:
 
     def end_attempt(self) -> None:
         """A gathering does not outlive it, so a state that waits for one is freed."""
-        if self._latest.pieces is not None:
-            self._latest.pieces.end_attempt()
+        for part in self._latest.parts:
+            part.end_attempt()
         if self._latest.is_writer and self._latest.gathered is None:
             self._latest.state, self._latest.is_saving = None, True

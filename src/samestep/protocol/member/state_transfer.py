@@ -5,6 +5,7 @@ to new workers, to other machines and to disk. Each attempt has a `StateTransfer
 """
 
 from collections.abc import Callable, Sequence
+from functools import partial
 
 from samestep.core.entries import Machine, StateSource, View
 from samestep.core.messages.agents import Action, Directive
@@ -15,11 +16,14 @@ from samestep.core.reduce.combine import Bytes
 from samestep.protocol.leader.recovery.plan import OTHER_INITIAL_STATE
 from samestep.protocol.member.admission import admit_worker
 from samestep.protocol.member.blocks.download import Stored
+from samestep.protocol.member.blocks.loan import Loan
 from samestep.protocol.member.blocks.routes import route, takers_by_donor
 from samestep.protocol.member.blocks.swarm import Swarm
 from samestep.protocol.member.local_workers import LocalWorkers
 from samestep.protocol.member.worker import Worker
 from samestep.protocol.ports import MemberPort
+
+_LOAN_FAILED = "a worker ended, or its step function changed `state`, while it gave that to another"
 
 
 class StateTransfer:
@@ -41,6 +45,8 @@ class StateTransfer:
         self._me, self._view, self._step, self._label = me, view, step, Label("state", step)
         self._changed, self._directive = changed, directive
         self._state: Bytes | None = None
+        self._loan: Loan | None = None  # A sharded job's worker lends its state, and copies none.
+        self._is_copying = False  # Whether the state is on its way into this agent's memory.
         self._is_enough = True  # See `Donation`. A checkpoint needs the state all the same.
         self._asked = self._is_comparing = self._is_other = self._is_closed = False
         at_start, is_saved = step == view.start, view.source is StateSource.CHECKPOINT
@@ -58,8 +64,8 @@ class StateTransfer:
 
     @property
     def has_copy(self) -> bool:
-        """Whether it holds the state, or soon will."""
-        return self._asked or self._state is not None
+        """Whether the agent holds the state beside the workers, or soon will."""
+        return self._is_copying or self._state is not None
 
     @property
     def reading_s(self) -> float:
@@ -67,14 +73,16 @@ class StateTransfer:
 
     def close(self) -> None:
         self._is_closed, self._state = True, None
+        self._end_loan()
         self._swarm.drop(self._label)
 
     def release(self) -> None:
         """Frees the state, if every worker here has it. Call it once all other machines have it."""
-        is_coming = self._asked and self._state is None  # Else an earlier view may have left it.
+        is_coming = self._is_copying or (self._asked and self._state is None and not self._loan)
         if not is_coming and all(x.step is not None for x in self._local_workers.all):
             self._state, self._asked, self._offers = None, False, False
             self._swarm.take(self._label)
+            self._end_loan()
 
     def give(self, taker: Callable[[Bytes], None]) -> None:
         """Hands the state to `taker` now, or once `advance` has obtained it."""
@@ -93,7 +101,7 @@ class StateTransfer:
             if worker.step is None and not worker.exited and self._me in self._view.machines
             if not worker.absent or (worker.joining and self._local_workers.admits_absent)
         ]
-        if self._state is None:
+        if self._state is None and self._loan is None:
             if (newcomers or self._takers or self._offers) and not self._asked:
                 self._asked = self._ask(admit)
             return
@@ -104,23 +112,46 @@ class StateTransfer:
         if not self._is_enough and (newcomers or self._offers):
             self._changed(self._local_workers.go_back_for_data())
             return
-        for worker in newcomers:
-            if admit and worker.start is not None and worker.step is None:
-                self._admit(worker, self._state)
+        if self._state is not None:
+            for worker in newcomers:
+                if admit and worker.start is not None and worker.step is None:
+                    self._admit(worker, self._state)
+        elif self._loan and (newcomers or self._takers) and not self._is_copying:
+            self._is_copying = True
+            self._loan.read_for_workers(self._obtained)
 
-    def donated(self, state: Bytes, sizes: Sequence[int], *, is_enough: bool = True) -> None:
-        """Takes a worker's snapshot, whose blocks have these sizes."""
+    def donated(self, state: Bytes | Loan, sizes: Sequence[int], *, is_enough: bool = True) -> None:
+        """Takes a worker's loan, or its snapshot, whose blocks have these sizes."""
+        if self._is_from_checkpoint or self._state is not None or self._loan:
+            if isinstance(state, Loan):  # An earlier view asked for it.
+                state.close()
+            return
+        self._is_enough = is_enough
+        if isinstance(state, Loan):
+            self._take_loan(state)
+        else:
+            self._take_snapshot(state, sizes)
+
+    def _take_loan(self, loan: Loan) -> None:
+        self._loan, loan.failed = loan, partial(self._changed, _LOAN_FAILED)
+        if self._is_enough and self._offers:
+            self._swarm.lend(self._label, loan)
+        self._changed("")
+
+    def _end_loan(self) -> None:
+        if self._loan is not None:
+            self._loan.close()
+        self._loan = None
+
+    def _take_snapshot(self, state: Bytes, sizes: Sequence[int]) -> None:
         expected = self._view.state_digest
 
         def compared(is_same: bool) -> None:
             self._is_comparing, self._is_other = False, not is_same
-            if is_same and is_enough and self._offers and not self._is_closed:
+            if is_same and self._is_enough and self._offers and not self._is_closed:
                 self._swarm.offer(self._label, state, sizes)
             self._obtained(state)
 
-        if self._is_from_checkpoint or self._state is not None:  # An earlier view asked for it.
-            return
-        self._is_enough = is_enough
         if self._step == self._view.start and expected is not None:
             self._is_comparing = True
             self._port.compute(lambda: self._port.disk.is_saved_as(state, expected), compared)
@@ -128,13 +159,14 @@ class StateTransfer:
             compared(True)
 
     def _obtained(self, state: Bytes) -> None:
-        self._state = state
+        self._state, self._is_copying = state, False
         while self._takers:
             self._takers.pop()(state)
         self._changed("")
 
     def _download(self) -> None:
         trouble = f"a copy of the checkpoint of step {self._step} is damaged or missing"
+        self._is_copying = self._state is None
         self._swarm.want(
             self._label,
             route(self._view, self._me),
@@ -163,9 +195,11 @@ class StateTransfer:
             donor.begin_donation(self._step)
             is_copied = self._offers or any(worker.step is None for worker in workers)
             past = self._directive.past  # A checkpoint gathers each rank's own carried data.
-            self._port.workers.send(
-                donor.local_rank, Donate(self._step, past.common * is_copied, past.compared)
-            )
+            # A first state is compared whole, and a finished worker runs on and may change its own.
+            may_lend = self._step > 0 and self._directive.action is not Action.FINISH
+            order = Donate(self._step, past.common * is_copied, past.compared, may_lend)
+            self._port.workers.send(donor.local_rank, order)
+            self._is_copying = not self._step
         elif self._downloads:
             self._download()
         else:

@@ -8,7 +8,7 @@ from samestep.core.messages.barriers import Reached
 from samestep.core.messages.evaluation import Evaluated, Wanted
 from samestep.core.messages.meeting import Meet
 from samestep.core.messages.metrics import RowsTaken
-from samestep.core.messages.shards import Declared, Echo, PieceDone, RoomWanted
+from samestep.core.messages.shards import Declared, PieceDone, RoomWanted
 from samestep.core.messages.workers import (
     Began,
     CarriedBytes,
@@ -21,6 +21,7 @@ from samestep.core.messages.workers import (
     FromWorker,
     Joined,
     Left,
+    Lent,
     PassFailed,
     ShareGiven,
     SlotClaim,
@@ -32,6 +33,7 @@ from samestep.protocol.agreement import require_unaltered
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.leader.recovery.carried import copy_will_do
 from samestep.protocol.leader.steps.deadlines import LATE_DEADLINES, Wait
+from samestep.protocol.member.blocks.loan import Loan
 from samestep.protocol.member.context import Context
 from samestep.protocol.member.first_state import FirstStates
 from samestep.protocol.member.heartbeats import Heartbeats
@@ -110,9 +112,6 @@ class WorkerRouter:
                 context.assignments.claim(worker, message)
                 if context.attempt is not None:
                     context.attempt.deliver_if_awaited(worker)
-            case Echo():
-                context.port.data.arena.resize(0)  # A snapshot needs the room.
-                context.port.workers.send(worker.local_rank, message)
             case Declared() | PieceDone() | RoomWanted():
                 self._from_holder(worker, message, data)
             case Meet():
@@ -141,7 +140,7 @@ class WorkerRouter:
                 context.swarm.filled(message.blocks)
             case ShareGiven():
                 worker.owe_shares(-1)
-                self._steps.checkpoints.given(message, data)
+                self._steps.checkpoints.given(message, self._given(worker, message.lent, data))
             case CarriedBytes():
                 worker.take_carried(message, data)
                 self._steps.advance()
@@ -166,12 +165,21 @@ class WorkerRouter:
         context = self._context
         worker.end_donation(donation.step)
         is_enough = donation.is_enough or copy_will_do(context.policy)
-        if is_enough:
-            self._steps.supplier.donated(donation, state)
-        elif self._steps.supplier.owes_state:
+        given = self._given(worker, donation.lent, state)
+        if not is_enough and self._steps.supplier.owes_state:
             self._heartbeats.abort(self._local_workers.go_back_for_data())
+        elif is_enough and not donation.lent:  # No follower of a sharded job asks for the state.
+            self._steps.supplier.donated(donation, state)
         if context.transfer is not None and donation.step == context.step:
-            context.transfer.donated(state, donation.sizes, is_enough=is_enough)
+            context.transfer.donated(given, donation.sizes, is_enough=is_enough)
+        elif isinstance(given, Loan):
+            given.close()
+
+    def _given(self, worker: Worker, lent: Lent | None, copy: Bytes) -> Bytes | Loan:
+        if lent is None:
+            return copy
+        port = self._context.port
+        return Loan(port, port.workers.lender(worker.local_rank), lent, self._context.note_progress)
 
     def _from_body(
         self, worker: Worker, message: Contribution | Waiting | Done, data: Bytes

@@ -13,6 +13,11 @@ from samestep.protocol.ports import MemberPort, Value
 PART_BYTES = 1 << 20  # The most in one message. Less is not worth waking a thread for, either.
 
 
+def in_parts(data: Bytes) -> dict[int, Bytes]:
+    """By offset."""
+    return {at: data[at : at + PART_BYTES] for at in range(0, max(len(data), 1), PART_BYTES)}
+
+
 class Assembly:
     def __init__(self, port: MemberPort, blocks: tuple[Block, ...]) -> None:
         self.blocks, self.size = blocks, 0
@@ -39,10 +44,8 @@ class Assembly:
         return self.data[self.places[block][0] :][: block.size]
 
     def parts_of(self, block: Block) -> dict[int, Bytes]:
-        """By offset."""
         assert block in self.have
-        data = self.bytes_of(block)
-        return {at: data[at : at + PART_BYTES] for at in range(0, max(block.size, 1), PART_BYTES)}
+        return in_parts(self.bytes_of(block))
 
     def open(self, into: Bytes | None, earlier: "Assembly | None") -> None:
         """Gets the memory, and copies the blocks that an `earlier` assembly shares with this."""

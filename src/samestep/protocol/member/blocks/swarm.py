@@ -23,8 +23,9 @@ from samestep.core.messages.blocks import (
     OfBlocks,
 )
 from samestep.core.reduce.combine import Bytes
-from samestep.protocol.member.blocks.assembly import Assembly
+from samestep.protocol.member.blocks.assembly import Assembly, in_parts
 from samestep.protocol.member.blocks.download import Download, Order, Stored
+from samestep.protocol.member.blocks.loan import Loan
 from samestep.protocol.member.blocks.routes import Route
 from samestep.protocol.member.local_workers import LocalWorkers
 from samestep.protocol.ports import MemberPort
@@ -43,6 +44,7 @@ class _Entry:
     def __init__(self) -> None:
         self.is_provided = False  # Whether this machine has offered or wanted it.
         self.offered: Assembly | None = None
+        self.loan: Loan | None = None
         self.download: Download | None = None
         self.unlisted: dict[Machine, None] = {}  # Those that wait for the list.
         self.takers: dict[Machine, list[Block]] = {}  # Those that need more, and what they await.
@@ -55,7 +57,7 @@ class _Entry:
     @property
     def is_at_work(self) -> bool:
         if self.download is None:
-            return self.is_provided and self.offered is None
+            return self.is_provided and self.offered is None and self.loan is None
         return bool(self.download.reads or (self.assembly and self.assembly.tasks))
 
 
@@ -79,6 +81,12 @@ class Swarm:
         if not (entry := self._entry(label)).is_provided:
             entry.is_provided = True
             self._port.compute(partial(blocks_in, data, sizes), hashed)
+
+    def lend(self, label: Label, loan: Loan) -> None:
+        """Like `offer`. Blocks are read on request, so the takers' windows bound the memory."""
+        if not (entry := self._entry(label)).is_provided:
+            entry.is_provided, entry.loan = True, loan
+            self._serve(label)
 
     def want(
         self,
@@ -197,6 +205,8 @@ class Swarm:
 
     def _serve(self, label: Label) -> None:
         entry, send = self._entries.get(label), self._port.network.to_peer
+        if entry is not None and entry.loan is not None:
+            self._serve_lent(label, entry, entry.loan)
         if entry is None or (assembly := entry.assembly) is None:
             return
         entry.moved_at, head = self._port.now(), (self._view, label, self._me.id)
@@ -212,3 +222,18 @@ class Swarm:
                 for offset, part in assembly.parts_of(block).items():
                     send(machine, BlockPart(*head, block, offset), part)
             awaited[:] = [each for each in awaited if each not in assembly.have]
+
+    def _serve_lent(self, label: Label, entry: _Entry, loan: Loan) -> None:
+        def pass_on(machine: Machine, block: Block, data: Bytes) -> None:
+            for offset, part in in_parts(data).items():
+                send(machine, BlockPart(*head, block, offset), part)
+
+        send, head = self._port.network.to_peer, (self._view, label, self._me.id)
+        entry.moved_at, unlisted, entry.unlisted = self._port.now(), entry.unlisted, {}
+        for machine in unlisted:
+            send(machine, BlockList(*head, loan.blocks))
+            entry.takers.setdefault(machine, [])
+        for machine, awaited in entry.takers.items():
+            for block in filter(loan.has, awaited):
+                loan.read([block], partial(pass_on, machine, block))
+            awaited[:] = [each for each in awaited if not loan.has(each)]

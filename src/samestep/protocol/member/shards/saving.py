@@ -60,9 +60,9 @@ class PieceSaving:
         self._own = context.pieces.owners.keys() & wanted
         self._foreign = deque(piece for piece in wanted if piece not in self._own)
         self._fetching = self._writing = 0
-        self._batch = least_batch(least_memory(context.view.machines))
+        self.batch = least_batch(least_memory(context.view.machines))
         if context.pieces.specs or context.directive.budget:
-            self._batch = context.pieces.budget.batch
+            self.batch = context.pieces.budget.batch
         self._is_writing_own = False
         self._moved, self._fail, self._plan = moved, fail, context.directive.plan
         self._is_sole = len(holders_of(context.pieces.placement, 0)) == 1
@@ -88,7 +88,7 @@ class PieceSaving:
         if self._own and pieces.held.keys() >= self._own and not self._is_writing_own:
             order = sorted(self._own)
             sizes = list(accumulate(len(pieces.held[piece].data) for piece in order))
-            own = {x: pieces.held[x] for x in order[: max(bisect_right(sizes, self._batch), 1)]}
+            own = {x: pieces.held[x] for x in order[: max(bisect_right(sizes, self.batch), 1)]}
             self._own, self._is_writing_own = self._own - own.keys(), True
             self._put({piece: held.data for piece, held in own.items()}, list(own.values()))
         while self._foreign and self._fetching + self._writing < moves.AT_ONCE:

@@ -1,0 +1,143 @@
+"""A sharded job's donors and checkpoints read the weights where they lie, beside the step."""
+
+import hashlib
+import re
+import time
+from itertools import product
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from samestep.core.entries import Checkpoint, View
+from samestep.state.state import decode
+from samestep.storage.checkpoint_reader import new_bytes
+from samestep.storage.checkpoints import Checkpoints
+from samestep.storage.run_files import RunFiles
+
+from .test_sharded import Sharded
+
+pytestmark = pytest.mark.slow
+both = pytest.mark.parametrize("balance", [None, True])
+STEPS, TENSOR_MIB = 9, 8
+# Each batch of a checkpoint that one machine writes is then one block.
+SMALL_BATCHES = """
+from samestep.core.shards import budget
+budget._Costs.batch = 8 << 20
+"""
+
+
+class Lending(Sharded):
+    def __init__(self, folder, hook="", **options):
+        self.hook = hook
+        super().__init__(folder, **options)
+        self.script = Path(__file__).with_name("lending_program.py")
+
+    def require_model(self):
+        expected = weights_at(STEPS, *(self.program.get(x, 5) for x in ("tensors", "trained")))
+        assert self.result().model == {k: hashlib.sha1(x).hexdigest() for k, x in expected.items()}
+        assert self.went_back_to() == []
+
+    def first_loan(self, begin):
+        """Calls `begin`. Returns the next loan's step and rank, and two traps: one that has caught
+        its reader, and one that has caught the lender's step function.
+        """
+        places = product(range(2, STEPS - 1), range(self.machines))
+        traps = {place: self.trap("naming", *place) for place in places}
+        begin()
+        place = self.until(lambda: next((at for at, x in traps.items() if x.pid), None), "a loan")
+        held = self.trap("lending", *place), self.trap("computing", *place)
+        for trap in traps.values():
+            trap.release()
+        for trap in held:
+            self.caught(trap)
+        return *place, *held
+
+    def lose_a_worker(self, first=lambda: None):
+        """With `balance` the job might end before its successor has started, so rank 0 waits."""
+        waiting, lost = self.trap("committed", 1, 0), self.hold("committed", 1, 2)
+        self.caught(waiting)
+        first()
+        self.kill(lost.pid)
+        self.until(lambda: len(self.passed("joining")) == 4, "the new worker")
+        waiting.release()
+
+
+def weights_at(step, tensors=5, trained=5):
+    firsts = (n + step * (n >= tensors - trained) for n in range(tensors))
+    return {f"w{n}": np.arange(x, x + (2 << 20), dtype="f4") for n, x in enumerate(firsts)}
+
+
+def peak_mib(pid):
+    return int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) >> 10
+
+
+@both
+def test_a_donors_peak_is_that_of_any_machine(make, balance):
+    program = {"tensors": 48, "trained": 1, "balance": balance}
+    job = make(Lending, machines=3, program=program)
+    last, machines, before = job.trap("committed", STEPS - 1, 0), [], []
+
+    def measure():
+        machines.extend((job.pid_of(x), job.processes[job.agent_of(x)].pid) for x in (0, 1))
+        for pid in sum(machines, ()):
+            Path(f"/proc/{pid}/clear_refs").write_text("5")
+        before.extend(sum(map(peak_mib, pids)) for pids in machines)
+
+    job.lose_a_worker(measure)
+    job.caught(last)
+    assert len(set(job.passed("computing", who=2))) == 2
+    grown = [sum(map(peak_mib, pids)) - old for pids, old in zip(machines, before, strict=True)]
+    assert max(grown) < program["tensors"] * TENSOR_MIB / 2, grown
+    last.release()
+    job.require_model()
+
+
+@both
+def test_a_donor_computes_its_slots_while_it_gives(make, balance):
+    job = make(Lending, machines=3, program={"balance": balance})
+    step, rank, reader, body = job.first_loan(job.lose_a_worker)
+    before = len(job.passed("computed", step, rank))
+    body.release()
+    job.until(lambda: len(job.passed("computed", step, rank)) >= before + 2, "the donor's slots")
+    reader.release()
+    job.require_model()
+
+
+def test_a_donor_whose_step_function_moves_the_weights_gives_them_first(make):
+    job = make(Lending, machines=3, program={"shifts": True})
+    step, rank, reader, body = job.first_loan(job.lose_a_worker)
+    reader.release()
+    job.until(lambda: job.passed("missed", step, rank), "a block to have changed")
+    body.release()
+    job.require_model()
+    assert any("changed `state`" in each.reason for each in job.ledger(View))
+
+
+@both
+@pytest.mark.parametrize("shifts", [None, True])
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_a_checkpoint_that_races_an_update_is_whole(make, tmp_path, balance, shifts, is_shared):
+    """Its reader is held until the step has only the commit left, or has moved the weights."""
+    shared = tmp_path / "shared"
+    program = {"balance": balance, "shifts": shifts}
+    options = {"checkpoint_every": 0.01, "checkpoint_dir": shared if is_shared else None}
+    job = make(Lending, hook=SMALL_BATCHES, machines=2, program=program, **options)
+    job.options["keep_checkpoints"] = STEPS + 1
+    step, rank, reader, body = job.first_loan(job.start)
+    if shifts:
+        reader.release()
+        job.until(lambda: job.passed("missed", step, rank), "a block to have changed")
+    body.release()
+    job.until(lambda: len(job.passed("returning", step)) == 2, "the step functions to return")
+    if not shifts:
+        time.sleep(2)  # Far longer than the rest of the step takes.
+        assert not job.passed("committed", step)
+        reader.release()
+    job.require_model()
+    digests = {each.step: each.digest for each in job.ledger(Checkpoint)}
+    assert step in digests
+    store = Checkpoints([shared]) if is_shared else RunFiles(job.folder).checkpoints()
+    for at, digest in digests.items():
+        saved = decode(store.load(at, digest, new_bytes))
+        np.testing.assert_equal(saved, {"w": weights_at(at), "s": {}, "done": [at]})
