@@ -42,6 +42,7 @@ class Tally:
         self.timing: Timing | None = None
         self.arrivals: dict[int, dict[int, float]] = {}
         self.busy_s: dict[int, float] = {}
+        self.rates: dict[int, tuple[float, float]] = {}
         self.late_metrics: LateMetrics = {}
         self.delivered, self.lagging = 0, False
         self.held: dict[int, Spans] = {}
@@ -83,6 +84,7 @@ class Tally:
         self.lists.update((each.place, each) for each in vote.lists)
         self.arrivals.update(vote.arrivals)
         self.busy_s.update(vote.busy_s)
+        self.rates.update(vote.rates)
         self.held.update(vote.held)
         self.audits.update(vote.audits)
         for step, metrics in vote.late_metrics.items():
@@ -159,6 +161,7 @@ class Tally:
             audits=self.audits,
             disputes_bits=self._disputes_bits,
             showing=self.showing,
+            rates=self.rates,
         )
 
     def holds_each_once(self, slots: int) -> bool:

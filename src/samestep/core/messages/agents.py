@@ -318,6 +318,7 @@ class Vote(Record, frozen=True, tag=True):
     audits: dict[int, Report] = field(default_factory=dict)  # By place.
     disputes_bits: bool = False  # The `dispute` is between two proofs that were both completed.
     showing: Showing | None = None  # None if none of their workers has a vote.
+    rates: dict[int, tuple[float, float]] = field(default_factory=dict)  # See `Exchange`, by place.
 
 
 class Stall(Record, frozen=True):

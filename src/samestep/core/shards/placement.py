@@ -45,10 +45,23 @@ def place(
         if copies != before[0].copies or [*map(was.get, before[0].seats)] != [*machines]:
             spare = {places[x]: has for x, has in (stock or {}).items() if x in places}
             sets = mended(sets, spare, zones, copies, lengths)
-    pairs = zip(_owners(sets, lengths), sets, strict=True)
-    ordered = [(owner, *sorted(each - {owner})) for owner, each in pairs]
+    return _placement(copies, (*machines,), sets, _owners(sets, lengths, {}))
+
+
+def owned_by_speed(
+    placement: Placement, lengths: Sequence[int], speeds: Mapping[int, float]
+) -> Placement:
+    """The same holders, with owners whose loads follow `speeds`. A place that has none has 1."""
+    sets = list(map(frozenset, holders(placement)))
+    return _placement(placement.copies, placement.seats, sets, _owners(sets, lengths, speeds))
+
+
+def _placement(
+    copies: int, seats: tuple[int, ...], sets: Sequence[Copyset], owners: Sequence[int]
+) -> Placement:
+    ordered = [(owner, *sorted(each - {owner})) for owner, each in zip(owners, sets, strict=True)]
     table = {each: number for number, each in enumerate(sorted(set(ordered)))}
-    return Placement(copies, (*machines,), tuple(table[each] for each in ordered), (*table,))
+    return Placement(copies, seats, tuple(table[each] for each in ordered), (*table,))
 
 
 def _in_circles(zones: Mapping[int, str], copies: int, lengths: Sequence[int]) -> list[Copyset]:
@@ -68,7 +81,9 @@ def _in_circles(zones: Mapping[int, str], copies: int, lengths: Sequence[int]) -
     return [sets[piece] for piece in range(len(lengths))]
 
 
-def _owners(sets: Sequence[Copyset], lengths: Sequence[int]) -> list[int]:
+def _owners(
+    sets: Sequence[Copyset], lengths: Sequence[int], speeds: Mapping[int, float]
+) -> list[int]:
     """Every machine sends an owner its gradients, so the owners' loads must be even too."""
     owners, loads = dict[int, int](), Counter[int]()
     pieces, has_changed = _longest_first(lengths), True
@@ -77,7 +92,8 @@ def _owners(sets: Sequence[Copyset], lengths: Sequence[int]) -> list[int]:
         for piece in pieces:
             if (old := owners.get(piece)) is not None:
                 loads[old] -= lengths[piece]
-            _, _, owners[piece] = min((loads[x], x != old, x) for x in sets[piece])
+            ends = {x: (loads[x] + lengths[piece]) / speeds.get(x, 1) for x in sets[piece]}
+            _, _, owners[piece] = min((end, x != old, x) for x, end in ends.items())
             loads[owners[piece]] += lengths[piece]
             has_changed |= owners[piece] != old
     return [owners[piece] for piece in range(len(lengths))]

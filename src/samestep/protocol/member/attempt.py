@@ -192,6 +192,8 @@ class Attempt:
         own.lagging = any(x.absent and x.step is not None for x in self._local_workers.all)
         busy_us = max((each.read_us + each.compute_us for each in dones), default=0)
         own.busy_s[self.layout.place] = busy_us / 1e6
+        if any(rates := self.exchange.rates):
+            own.rates[self.layout.place] = rates
         reduce_us = max(0, round((self._completed_at - self._contributed_at) * 1e6))
         try:
             for worker, done in zip(workers, dones, strict=True):

@@ -15,6 +15,7 @@ from samestep.core.messages.peers import Chunk, Started
 from samestep.core.reduce.combine import Bytes
 from samestep.core.reduce.spec import Spec
 from samestep.core.reduce.tree import Span
+from samestep.protocol.member.link_meter import LinkMeter
 from samestep.protocol.member.plans import Plan, Plans
 from samestep.protocol.member.reduction import Reduction
 from samestep.protocol.ports import MemberPort, RunningReduction
@@ -44,6 +45,12 @@ class Exchange:
         self._finished: dict[Spec, Bytes] = {}
         self._balanced: list[tuple[Plan, RunningReduction]] = []
         self._began_at = port.data.now()
+        self._out, self._in = LinkMeter(port.data.now), LinkMeter(port.data.now)
+
+    @property
+    def rates(self) -> tuple[float, float]:
+        """At which the pieces' subtrees have left and come. See `LinkMeter`."""
+        return self._out.rate, self._in.rate
 
     @property
     def arrivals(self) -> dict[int, dict[int, float]]:
@@ -87,10 +94,12 @@ class Exchange:
 
         def spent() -> None:
             self._running.pop(spec).cancel()
+            self._out.end(plan.machines[0].id, len(data))
             sent()
 
         plan, own, done = self._plans.plan(spec), {(0, 1): data}, partial(self._done, spec)
         if plan.large:
+            self._out.begin(plan.machines[0].id)
             self._running[spec] = self._port.data.start(self._attempt, plan, own, done, spent)
         else:
             Reduction(self._port, self._attempt, plan, done).start(own)
@@ -133,6 +142,8 @@ class Exchange:
 
     def _note(self, plan: Plan, running: RunningReduction) -> None:
         self._running[plan.spec] = running
+        if plan.spec.piece is not None and plan.spec.members:
+            self._in.begin(self._plans.layout.place_of(plan.spec.members[0][0]))
         if plan.balanced:
             self._balanced.append((plan, running))
 
@@ -152,6 +163,7 @@ class Exchange:
             del self._running[spec]
         if spec.piece is not None and spec.members:  # A subtree is freed once it has been added.
             self._finished[spec] = _NOTHING
+            self._in.end(self._plans.layout.place_of(spec.members[0][0]), len(result))
             self._own.pop(spec, None)
             if running := self._running.pop(spec, None):
                 running.cancel()

@@ -60,6 +60,8 @@ class Changes:
         is_new = step == term.history.cursor
         if is_new and shards.should_move(term.history, self._view, self._cover.roles):
             return EndOfView("to place the sharded state anew", planned=True)
+        if is_new and term.pace.links.moves_owners and shards.may_move(term.history, self._view):
+            return EndOfView("to choose the pieces' owners for their links' speeds", planned=True)
         if self._view.shards and self._view.behind and needs_all:
             self._cover.need_all(step)
             return EndOfView("the step needs every rank", planned=True)

@@ -257,7 +257,8 @@ class RollCall:
             behind=behind,
             first_failure=self._term.first_failure,
         )
-        return shards.placed(self._history, view, roster.heartbeats, roster.within_reach(machines))
+        near, speeds = roster.within_reach(machines), self._term.pace.links.speeds
+        return shards.placed(self._history, view, roster.heartbeats, near, speeds)
 
     @property
     def _job_machines(self) -> tuple[Machine, ...]:

@@ -5,13 +5,22 @@ from collections.abc import Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
-from samestep.core.entries import Budget, Machine, Sharding, Shards, StateSource, Stock, View
+from samestep.core.entries import (
+    Budget,
+    Machine,
+    Placement,
+    Sharding,
+    Shards,
+    StateSource,
+    Stock,
+    View,
+)
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Heartbeat
 from samestep.core.order.steps import slots_at
 from samestep.core.roles import Role
 from samestep.core.shards import budget as budgets
-from samestep.core.shards.placement import holders, place
+from samestep.core.shards.placement import holders, owned_by_speed, place
 from samestep.core.shards.room import Crew
 from samestep.protocol.halt import MustHalt, other_cut
 from samestep.protocol.history import History
@@ -27,7 +36,11 @@ def are_whole(history: History, step: int, heartbeats: Mapping[int, Heartbeat]) 
 
 
 def placed(
-    history: History, view: View, heard: Mapping[int, Heartbeat], near: Mapping[int, Heartbeat]
+    history: History,
+    view: View,
+    heard: Mapping[int, Heartbeat],
+    near: Mapping[int, Heartbeat],
+    speeds: Mapping[int, float],
 ) -> View:
     """The view with its placement. At step 0 the agents work that out, from the program's cut."""
     sharding, old = history.sharding, history.view
@@ -41,6 +54,7 @@ def placed(
     seats = _seats(history, view, heard)
     placement = place(seats, *cut, (before, contributors(old, old.behind)), stock)
     machines = contributors(view, view.behind)
+    placement = with_owners_for(history, placement, machines, speeds) if speeds else placement
     moving = {
         piece
         for piece, places in enumerate(holders(placement))
@@ -60,6 +74,26 @@ def placed(
     return replace(view, shards=shards)
 
 
+def with_owners_for(
+    history: History,
+    placement: Placement,
+    machines: tuple[Machine, ...],
+    speeds: Mapping[int, float],
+) -> Placement:
+    """For these agents' slow links, unless fuller owners would make all send more subtrees."""
+    sharding, footprint = history.sharding, history.footprint
+    assert sharding is not None
+    by_place = {place: speeds.get(each.id, 1.0) for place, each in enumerate(machines)}
+    choices = [owned_by_speed(placement, sharding.lengths, x) for x in (by_place, {})]
+    balance = bool(history.start and history.start.balance)
+
+    def width(choice: Placement) -> int:
+        layout = choice, (), machines, history.slots
+        return budgets.plan(sharding, footprint, *layout, balance=balance).width
+
+    return max(choices, key=width)
+
+
 def require_cut(history: History, sharding: Sharding | None) -> None:
     """Raises `MustHalt` unless the program's `Sharded`, or its lack of one, is the job's."""
     job = history.sharding
@@ -73,12 +107,16 @@ def require_cut(history: History, sharding: Sharding | None) -> None:
         raise other_cut(had_one=job is not None)
 
 
+def may_move(history: History, view: View) -> bool:
+    """A new worker is trusted after two steps. Until then a view would make it needy again."""
+    is_fresh = view.needy and view.source is StateSource.LIVE and history.cursor < view.start + 2
+    return history.cursor > view.ahead and not is_fresh
+
+
 def should_move(history: History, view: View, roles: Roles) -> bool:
     """Whether a machine that could hold pieces has none, or the program wants other `copies`."""
-    if history.sharding is None or history.cursor <= view.ahead:
+    if history.sharding is None or not may_move(history, view):
         return False
-    if view.needy and view.source is StateSource.LIVE and history.cursor < view.start + 2:
-        return False  # A new worker is trusted after two steps. Until then it would be needy again.
     has_changed = view.shards and view.shards.placement.copies != history.sharding.copies
     return bool(has_changed or roles.having(Role.VOTING))
 

@@ -405,7 +405,10 @@ class Running:
             ended = max(ended, ahead - 1)
         if history.suspects.compares_states:  # The program is to do all that it did then.
             ended = min(ended, history.suspects.sound_at or 0)
-        cover, routing = self._cover, term.routing_choice.routing
+        cover, routing = (
+            self._cover,
+            term.pace.links.spared(term.routing_choice.routing, self._view),
+        )
         slots = recorded.slots if recorded else history.slots
         term.pace.fit_slots(slots, term.routing_choice.sides)
         is_busy = bool(self._counts) or self._witness is not None
@@ -473,6 +476,8 @@ class Running:
             self._untested = False
             if term.directive.witness is not None or term.directive.check:
                 self._cover.proved((term.directive.term, term.directive.serial + 1))
+            links = term.pace.links
+            links.learn(term.history, self._view, term.directive, tally, now - self._opened_at)
             term.pace.learn(
                 {} if self._counts else tally.busy_s,
                 now - self._opened_at,

@@ -21,6 +21,7 @@ from samestep.core.entries import Machine, Pacing, View
 from samestep.core.reduce import tree
 from samestep.protocol.layout import ranks_by_place
 from samestep.protocol.leader.steps.pace.counts import Counts, Forecast, rounds, with_parts
+from samestep.protocol.leader.steps.pace.links import Links
 from samestep.protocol.leader.steps.pace.speeds import Floats, Speeds
 from samestep.protocol.shared_slots import even_counts
 
@@ -30,6 +31,7 @@ _SAMPLE_S = 0.02  # Of steps that are shorter, only some are looked at.
 _FIRST_PAUSE_S, _LONGEST_PAUSE_S = 1.0, 8.0
 _TRIAL_STEPS = 3
 _LEAST_GAIN = 0.03  # The fraction of a step that new counts must be forecast to save.
+_LEAST_CHANCE = 0.25  # In rounds, by how much a forecast from one step's links may be off.
 _FIRST_REST, _LONGEST_REST = 10, 320  # Steps without a change, after counts were dropped.
 
 _SLOW = 1.25  # A slow machine takes this many times as long as the usual one for the same work.
@@ -69,6 +71,7 @@ class Pace:
         self.known = known  # It is replaced when there is news for the ledger.
         self.counts = self.known.counts  # How many slots each place has. Empty means an even split.
         self.slow: dict[int, Slow] = {}  # By place.
+        self.links = Links()
         self._machines: tuple[Machine, ...] = ()
         self._speeds = Speeds((), {}, 0.0)
         self._recent: deque[_Step] = deque(maxlen=_SLOW_STEPS)
@@ -88,6 +91,7 @@ class Pace:
 
     def enter_view(self, view: View | None) -> None:
         self._view, self._to_skip, self._before = view, _SKIPPED_STEPS, None
+        self.links.enter_view(view.machines if view else ())
         if view is None or view.machines == self._machines:
             return
         if self._machines:
@@ -144,7 +148,10 @@ class Pace:
         view, self._to_skip = self._view, self._to_skip - 1
         if view is None or not 1 < len(view.machines) == len(busy_s):
             return
-        if self._to_skip >= 0 or now < self._sampled_at + _SAMPLE_S:
+        is_cold, links = self._to_skip >= 0, self.links
+        if links.has_news:  # A slow link costs too much to wait for.
+            self._decided_at, self._before, self._rest = -np.inf, None, 0
+        elif is_cold or now < self._sampled_at + _SAMPLE_S:
             return
         self._sampled_at = now
         even = np.array(
@@ -155,12 +162,13 @@ class Pace:
         round_s = busy / np.where(counts, rounds(counts, view.machines), np.nan)
         self._recent.append(_Step(step_s, exchange_s, round_s))
         self._age += 1
-        if self._speeds.learn(round_s):
+        if not is_cold and self._speeds.learn(round_s):
             self._decided_at = -np.inf
             if self._age > _TRIAL_STEPS:  # Or else the cause may be the new counts.
                 self._age, self._rest = 2, 0
         slowness = self._speeds.slowness
-        if not (self.counts or self.slow or self._swaps or (slowness != 1).any()):
+        is_uneven = links.has_slow_sender or (slowness != 1).any()
+        if not (self.counts or self.slow or self._swaps or is_uneven):
             return
         steps = list(self._recent)[-min(self._age, 5) :]
         step_s = median(each.step_s for each in steps)
@@ -196,6 +204,9 @@ class Pace:
     def _rebalance(self, counts: Counts, usual: _Usual, sides: Sequence[Sequence[int]]) -> None:
         round_s = usual.round_s * self._speeds.slowness
         forecast = Forecast(self._machines, round_s, usual.send_s, usual.chance_s, sides)
+        if sending := self.links.sending:  # Its subtrees go straight to their owners.
+            chance_s = max(usual.chance_s, _LEAST_CHANCE * usual.round_s)
+            forecast = Forecast(self._machines, round_s, 0.0, chance_s, sending=sending)
         best = forecast.best_counts(int(counts.sum()))
         best = with_parts(best, self._machines) if self._keeps_parts else best
         if forecast.step_s(counts) - forecast.step_s(best) > _LEAST_GAIN * usual.step_s:

@@ -6,6 +6,7 @@ made least is a soft maximum of the machines' times, to which all that are nearl
 A machine's slots make up one subtree for each binary digit of its count that is 1. Each subtree
 after the first is one more vector for it to send, and for all machines together to receive. The
 same goes for a *side*, one of the teams between which the schedule may be sparing a narrow link.
+A sharded job's subtrees leave while later ones are computed, each machine's at its link's own rate.
 """
 
 from collections.abc import Sequence
@@ -23,6 +24,7 @@ Counts = NDArray[np.int64]
 
 _GROUP = 64  # More machines than this trade slots in groups, which bounds the leader's work.
 _MOST_SHARES = 3  # No machine gets more than this many even shares.
+_UNHIDDEN = 0.25  # Of the time that an owner takes to receive a subtree, the rest passes in slots.
 
 
 def rounds(counts: Counts, machines: Sequence[Machine]) -> Floats:
@@ -41,12 +43,23 @@ def with_parts(counts: Counts, machines: Sequence[Machine]) -> Counts:
     return np.asarray(spare + workers)
 
 
+class Sending(NamedTuple):
+    """How a sharded job's subtrees leave: the small ones first, each as soon as it is computed."""
+
+    width: int
+    subtree_s: Floats  # By place.
+
+    def subtrees(self, counts: Counts) -> Counts:
+        return np.asarray(counts // self.width + np.bitwise_count(counts % self.width))
+
+
 class Forecast(NamedTuple):
     machines: Sequence[Machine]
     round_s: Floats  # By place.
     send_s: float  # For one more vector.
     chance_s: float  # How much a machine's time varies from step to step.
     sides: Sequence[Sequence[int]] = ()  # The places of each.
+    sending: Sending | None = None  # In a sharded job. Then `send_s` is 0.
 
     def step_s(self, counts: Counts) -> float:
         """When the last machine is likely to have sent its part."""
@@ -89,9 +102,25 @@ class Forecast(NamedTuple):
         return self._softness_s * float(np.logaddexp.reduce(times / self._softness_s))
 
     def _times(self, counts: Counts) -> Floats:
-        return self.round_s * rounds(counts, self.machines) + self.send_s * _extra_vectors(counts)
+        if (sending := self.sending) is None:
+            return self._computing_s(counts) + self.send_s * _extra_vectors(counts)
+        # From the end of any subtree's slots, it and all later ones must yet pass the link.
+        small = counts % sending.width
+        firsts = [small % (2 << power) for power in range(sending.width.bit_length() - 1)]
+        ends = np.stack([*firsts, np.minimum(small + sending.width, counts), counts])
+        left = (sending.subtrees(counts) - sending.subtrees(ends) + 1) * (ends > 0)
+        times = [
+            self._computing_s(x) + sending.subtree_s * y for x, y in zip(ends, left, strict=True)
+        ]
+        return np.asarray(np.max(times, axis=0))
+
+    def _computing_s(self, counts: Counts) -> Floats:
+        return self.round_s * rounds(counts, self.machines)
 
     def _receiving_s(self, counts: Counts) -> Floats:
+        if (sending := self.sending) is not None:
+            each_s = _UNHIDDEN * float(np.median(sending.subtree_s)) / len(self.machines)
+            return np.asarray(each_s * sending.subtrees(counts))
         return self.send_s / len(self.machines) * _extra_vectors(counts)
 
 
