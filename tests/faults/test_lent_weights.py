@@ -53,6 +53,16 @@ class Lending(Sharded):
             self.caught(trap)
         return *place, *held
 
+    def whole_checkpoints(self):
+        """Their steps, once the job is closed."""
+        shared = self.options.get("checkpoint_dir")
+        store = Checkpoints([shared]) if shared else RunFiles(self.folder).checkpoints()
+        digests = {each.step: each.digest for each in self.ledger(Checkpoint)}
+        for step, digest in digests.items():
+            saved = decode(store.load(step, digest, new_bytes))
+            np.testing.assert_equal(saved, {"w": weights_at(step), "s": {}, "done": [step]})
+        return digests.keys()
+
     def lose_a_worker(self, first=lambda: None):
         """With `balance` the job might end before its successor has started, so rank 0 waits."""
         waiting, lost = self.trap("committed", 1, 0), self.hold("committed", 1, 2)
@@ -135,9 +145,14 @@ def test_a_checkpoint_that_races_an_update_is_whole(make, tmp_path, balance, shi
         assert not job.passed("committed", step)
         reader.release()
     job.require_model()
-    digests = {each.step: each.digest for each in job.ledger(Checkpoint)}
-    assert step in digests
-    store = Checkpoints([shared]) if is_shared else RunFiles(job.folder).checkpoints()
-    for at, digest in digests.items():
-        saved = decode(store.load(at, digest, new_bytes))
-        np.testing.assert_equal(saved, {"w": weights_at(at), "s": {}, "done": [at]})
+    assert step in job.whole_checkpoints()
+
+
+def test_a_donor_lends_at_step_0_too(make):
+    job = make(Lending, machines=3)
+    other, lost = job.trap("computing", 0, 0), job.hold("computing", 0, 2)
+    job.caught(other)
+    job.kill(lost.pid)
+    other.release()
+    job.require_model()
+    assert job.passed("lending", 0)

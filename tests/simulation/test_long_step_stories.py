@@ -116,7 +116,7 @@ def test_a_replay_begins_at_the_last_checkpoint_though_states_are_seldom_compare
     assert job.history.view.start == saved
 
 
-def test_one_donor_rests_where_a_snapshot_would_hold_every_machine_back():
+def test_donors_that_are_short_of_memory_compute_like_any_machine():
     job, slots = Pool(7, 10, memory=5 * GRADIENT), {}
     job.reach(1)
     job.add(7, 8, 9)
@@ -131,8 +131,8 @@ def test_one_donor_rests_where_a_snapshot_would_hold_every_machine_back():
         run = agent.member.context.local_workers.all[0].run
         slots[agent.machine] = run.leaves_given // len(LENGTHS)
         assert (run.assignment.proof is not None) == any(not first for first, _ in run.slots)
-    assert sorted(slots.values())[1] >= 4
-    assert [slots[each] for each in job.history.view.donors] == [0]
+    assert min(slots.values()) >= 4
+    assert all(x.member.context.transfer.has_copy == (x in job.agents()[7:]) for x in job.agents())
     job.reach(5)
     assert not job.faults and len(job.history.view.shards.placement.seats) == 10
 

@@ -8,6 +8,7 @@ from collections.abc import Callable, Sequence
 from functools import partial
 
 from samestep.core.entries import Machine, StateSource, View
+from samestep.core.listing import Listing
 from samestep.core.messages.agents import Action, Directive
 from samestep.core.messages.blocks import Label
 from samestep.core.messages.shards import DropRun
@@ -40,6 +41,7 @@ class StateTransfer:
         changed: Callable[[str], None],
         *,
         directive: Directive,
+        is_sharded: bool,
     ) -> None:
         self._port, self._local_workers, self._swarm = port, local_workers, swarm
         self._me, self._view, self._step, self._label = me, view, step, Label("state", step)
@@ -51,12 +53,14 @@ class StateTransfer:
         self._asked = self._is_comparing = self._is_other = self._is_closed = False
         at_start, is_saved = step == view.start, view.source is StateSource.CHECKPOINT
         self._is_from_checkpoint = at_start and is_saved
+        self._expected = view.state_digest if at_start else None
         self._downloads = at_start and (is_saved or me.id in view.needy)
         # A request would come when the donor has begun its body, and wait for that to end.
         self._offers = at_start and not is_saved and me in view.donors
         self._offers = self._offers and me in takers_by_donor(view)
         self._takers: list[Callable[[Bytes], None]] = []
-        self.drops_runs = view.shards is not None  # Until the attempt has begun its own.
+        # A sharded donor must be outside its step function, and a new attempt runs that again.
+        self.drops_runs = is_sharded  # Until the attempt has begun its own.
 
     @property
     def loading(self) -> bool:
@@ -134,6 +138,11 @@ class StateTransfer:
 
     def _take_loan(self, loan: Loan) -> None:
         self._loan, loan.failed = loan, partial(self._changed, _LOAN_FAILED)
+        if self._expected not in (None, Listing(loan.blocks).digest):  # It may be a whole file's.
+            self._is_copying = True
+            sizes = [each.size for each in loan.blocks]
+            loan.read_for_workers(partial(self._take_snapshot, sizes=sizes))
+            return
         if self._is_enough and self._offers:
             self._swarm.lend(self._label, loan)
         self._changed("")
@@ -144,7 +153,7 @@ class StateTransfer:
         self._loan = None
 
     def _take_snapshot(self, state: Bytes, sizes: Sequence[int]) -> None:
-        expected = self._view.state_digest
+        expected, self._is_copying = self._expected, True
 
         def compared(is_same: bool) -> None:
             self._is_comparing, self._is_other = False, not is_same
@@ -152,7 +161,7 @@ class StateTransfer:
                 self._swarm.offer(self._label, state, sizes)
             self._obtained(state)
 
-        if self._step == self._view.start and expected is not None:
+        if expected is not None:
             self._is_comparing = True
             self._port.compute(lambda: self._port.disk.is_saved_as(state, expected), compared)
         else:
@@ -195,11 +204,9 @@ class StateTransfer:
             donor.begin_donation(self._step)
             is_copied = self._offers or any(worker.step is None for worker in workers)
             past = self._directive.past  # A checkpoint gathers each rank's own carried data.
-            # A first state is compared whole, and a finished worker runs on and may change its own.
-            may_lend = self._step > 0 and self._directive.action is not Action.FINISH
+            may_lend = self._directive.action is not Action.FINISH  # It would then run on.
             order = Donate(self._step, past.common * is_copied, past.compared, may_lend)
             self._port.workers.send(donor.local_rank, order)
-            self._is_copying = not self._step
         elif self._downloads:
             self._download()
         else:

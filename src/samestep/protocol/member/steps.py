@@ -290,9 +290,9 @@ class Steps:
             else:
                 self.advance()
 
-        context.transfer = StateTransfer(
-            self._port, workers, context.swarm, context.me, view, step, changed, directive=directive
-        )
+        is_sharded = view.shards is not None or context.pieces.specs is not None
+        given = self._port, workers, context.swarm, context.me, view, step, changed
+        context.transfer = StateTransfer(*given, directive=directive, is_sharded=is_sharded)
         return context.transfer
 
     def _width(self, view: View) -> int | None:

@@ -9,9 +9,6 @@
 So it fetches the state and proves itself while the others compute one step, whose new weights it
 gets as they do. Nobody keeps a result for it. A machine that still has some workers stays in, with
 fewer slots until the new ones have entered. See journal/entering.md.
-
-Slots are summed in their order, so a donor that has no room for gradients beside its snapshot would
-hold every machine up. It then *rests*: it has no slots either. See journal/long-steps.md.
 """
 
 from collections.abc import Sequence
@@ -22,7 +19,6 @@ from msgspec.structs import replace
 from samestep.core.entries import Machine, StateSource, View
 from samestep.core.messages.agents import Heartbeat, Trust
 from samestep.core.roles import Role
-from samestep.core.shards.budget import Sizes
 from samestep.core.shards.turns import in_turns
 from samestep.protocol.layout import keeps_start
 from samestep.protocol.leader.membership import first_rank
@@ -33,7 +29,6 @@ from samestep.protocol.leader.term import Term
 from samestep.protocol.shared_slots import even_counts
 
 _GRAIN = 64
-_FOR_EACH_RESTING = 4  # So many other machines must have the state.
 
 
 def starting(
@@ -76,30 +71,6 @@ def without_entered(
     return plan._replace(needy=tuple(each for each in plan.needy if each not in entered))
 
 
-def with_few_donors(term: Term, cover: Cover, view: View) -> View:
-    """If they are to rest, each zone has one. However many it serves, it sends one copy."""
-    members = set(view.machines)
-    lasts = {each.zone: each for each in view.donors if each in members}
-    few = replace(view, donors=tuple(lasts.values()))
-    return few if _resting(term, cover, few) else view
-
-
-def _resting(term: Term, cover: Cover, view: View) -> set[int]:
-    if not (view.needy and view.donors and _deals(cover, view, view.start)):
-        return set()
-    history = term.history
-    if not (history.sharding and (room := budget(history, view, view.start, history.slots))):
-        return set()
-    sizes, each_has = Sizes.of(history.sharding), -(-history.slots // len(view.machines))
-    if room.sending >= sizes.stack(min(room.width, each_has)) + sizes.leaf:
-        return set()
-    zones = {each.zone for each in view.machines if each.id in view.needy}
-    is_local = zones <= {each.zone for each in view.donors}
-    giving = {each.id for each in view.donors if each.zone in zones or not is_local}
-    others = {each.id for each in view.machines} - {*giving, *view.needy, *view.behind}
-    return giving if len(others) >= _FOR_EACH_RESTING * len(giving) else set()
-
-
 def _deals(cover: Cover, view: View, step: int) -> bool:
     is_live = view.source is StateSource.LIVE and step >= view.ahead
     return view.shards is not None and cover.is_allowed and is_live
@@ -125,7 +96,6 @@ def counts(term: Term, cover: Cover, view: View, step: int) -> tuple[int, ...] |
     if not _deals(cover, view, step):
         return None
     idle = cover.roles.having(Role.STARTING, Role.LOADING)
-    idle.update(_resting(term, cover, view) if step == view.start else ())
     able = []
     for machine in view.machines:
         heartbeat = term.roster.heartbeats.get(machine.id)

@@ -190,8 +190,7 @@ class RollCall:
             needy = tuple(each for each in recovery.needy if each not in starting)
             recovery, behind = recovery._replace(needy=needy), starting
         recovery = entering.without_entered(self._term, self._cover, machines, recovery)
-        view = self._view(machines, recovery, leavers, behind)
-        return entering.with_few_donors(self._term, self._cover, view)
+        return self._view(machines, recovery, leavers, behind)
 
     def _plan(self, machines: tuple[Machine, ...], *, patient: bool) -> Recovery | None:
         """Spares with bad links are tried only if nothing else is left but the initial state."""
