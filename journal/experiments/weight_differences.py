@@ -23,7 +23,7 @@ def measure(before, after):
         began = time.thread_time()
         made = differences.make(base, result, before.itemsize, lambda n: np.empty(n, np.uint8))
         between = time.thread_time()
-        differences.apply(made, base, before.itemsize)
+        base = differences.applied(made, len(base), before.itemsize, base.view)
         seconds += between - began, time.thread_time() - between
         assert np.array_equal(base, result)
         size += len(made)

@@ -5,6 +5,7 @@ bfloat16 with master weights, one that is updated whole, one that only some step
 none does. Its traps are those of program.py, and `building`, `trying` and `writing` in the update.
 A machine has any free worker build a piece or try its update, so those points name its first rank.
 At `applying`, some pieces have their new weights and others do not.
+New weights are coded as on slow links, unless it has `--fast`.
 """
 
 import argparse
@@ -20,6 +21,7 @@ import numpy as np
 from traps import passing
 
 import samestep
+from samestep.worker.sharded import differences, hands
 from samestep.worker.sharded.weights import Weights
 
 parser = argparse.ArgumentParser()
@@ -32,6 +34,9 @@ parser.add_argument("--balance", action="store_true")
 parser.add_argument("--round-sums", action="store_true")
 parser.add_argument("--finish", action="store_true")
 parser.add_argument("--narrow", action="store_true", help="odd steps touch one row of the table")
+parser.add_argument("--fast", action="store_true")
+parser.add_argument("--hands", type=int, default=1, help="as if its pieces were long")
+parser.add_argument("--unchecked", action="store_true", help="plants a bug: any base will do")
 options = parser.parse_args()
 
 SHAPES = {"table": (900, 64), "bias": (7,), "wide": (70_001,), "half": (300, 111), "scale": ()}
@@ -79,11 +84,15 @@ def first(piece):
     return first_state(piece.weights)
 
 
+def is_told(what):
+    return os.path.exists(f"{os.environ['FAULT_FOLDER']}/{what}.{os.getpid()}")
+
+
 def write(self, piece, data, real=Weights.write):
     real(self, piece, data)
     if piece == len(self.pieces) // 2:
         passing("applying", sys._getframe(1).f_locals["step"], job.rank)
-        if os.path.exists(f"{os.environ['FAULT_FOLDER']}/flip.{os.getpid()}"):
+        if is_told("flip"):
             weights["matrix"].view(np.uint32)[0, 0] ^= 1
 
 
@@ -102,6 +111,10 @@ def body(step):
         is_trial = sys._getframe(2).f_locals["is_trial"]
         who = first_rank() if is_trial else step.rank
         passing("trying" if is_trial else "writing", step.number, who)
+        if is_trial and is_told("rot"):
+            os.unlink(f"{os.environ['FAULT_FOLDER']}/rot.{os.getpid()}")
+            for each in weights.values():
+                each.reshape(-1).view(np.uint8)[::4096] ^= 1
         adam(piece.name, piece.weights, piece.state, piece.sum, 1 / np.float32(norm))
         passing("tried" if is_trial else "written", step.number, who)
 
@@ -131,6 +144,9 @@ def plain_body(step):
 
 
 Weights.write = write
+differences.pays, hands.count_for = lambda *_: not options.fast, lambda *_: options.hands
+if options.unchecked:
+    Weights.is_as_digested = lambda *_: True
 if options.plain:
     moments = {name: first_state(values) for name, values in weights.items() if values.size}
 else:

@@ -53,6 +53,8 @@ def test_a_tensor_is_updated_whole_though_no_window_reaches_some_pieces(make, un
     [
         (1, 3, {}),
         (4, 1, {"copies": 2}),
+        (2, 1, {"copies": 2, "hands": 3}),
+        pytest.param(2, 2, {"copies": 1, "hands": 3, "fast": True}, marks=slow),
         pytest.param(5, 2, {}, marks=slow),  # One machine has no slot.
         pytest.param(3, 2, {"copies": 1, "balance": True}, marks=slow),
     ],
@@ -90,6 +92,22 @@ def test_a_worker_with_half_of_the_new_weights_fetches_them_whole(make, unbroken
     assert job.result() == unbroken()
     assert job.went_back_to() == []
     assert ("step 5: this rank cannot take the new weights" in job.log()) == is_flipped
+
+
+@pytest.mark.parametrize("has_bug", [False, pytest.param(True, marks=slow)])
+def test_no_difference_from_a_wrong_base_is_committed(make, unbroken, has_bug):
+    """Bits of an owner's weights flip after the ranks' digests are taken, and before its trials."""
+    job = make(Sharded, machines=3, program={"copies": 1, "unchecked": has_bug or None})
+    trap = job.hold("trying", 5, 1)
+    (job.folder / f"rot.{trap.pid}").touch()
+    trap.release()
+    if has_bug:
+        job.logs("step 5: this rank cannot take the new weights")
+        return
+    assert job.result() == unbroken()
+    assert job.went_back_to() == []
+    assert "step 5: this rank cannot make the new weights" in job.log()
+    assert "cannot take" not in job.log()
 
 
 @slow

@@ -1,12 +1,15 @@
 """What `train(..., shard=True)` does to a piece, and what it refuses. No job runs here."""
 
 import copy
+import sys
+from functools import partial
 
 import pytest
 
 from samestep.core.errors import UsageError
 from samestep.state.state import State
 from samestep.state.tensors import as_array, tensor_view
+from samestep.worker.sharded.hands import Hands
 from samestep.worker.sharded.holder import Piece
 from samestep.worker.sharded.sharded import Link
 
@@ -53,6 +56,32 @@ def test_pieces_follow_torchs_update_of_float32_weights(kind, dtype):
         if number == 2:
             ours.weights[5] = master.data.view(-1)[5] = 0.25
     assert not torch.equal(master.view(-1)[6:], first.float().view(-1)[6:])
+
+
+@pytest.mark.parametrize("flushes", [False, True])
+def test_pieces_on_several_threads_get_the_bits_of_one(flushes, request):
+    """Some of the squared gradients are denormal."""
+    first, *totals = torch.randn(3, 200, 64, generator=torch.Generator().manual_seed(0))
+    totals = [as_array(each * 1e-18) for each in totals]
+    request.addfinalizer(partial(sys.setswitchinterval, sys.getswitchinterval()))
+    request.addfinalizer(partial(torch.set_flush_denormal, False))
+    sys.setswitchinterval(1e-6)
+    torch.set_flush_denormal(flushes)
+
+    def updated(count):
+        update = InPieces(optim.AdamW, first).update
+        pieces = [Piece("w", 64 * at, row) for at, row in enumerate(as_array(first).copy())]
+        for piece in pieces:
+            piece.state = update.first(piece)
+        for total in totals:
+            with Hands(count) as hands:
+                for piece, row in zip(pieces, total.copy(), strict=True):
+                    piece.sum = row
+                    hands.give(lambda x=piece: update.apply(x, weight=1, factor=1) or bool)
+                hands.finish()
+        return [each.tobytes() for x in pieces for each in (x.weights, *x.state.values())]
+
+    assert updated(4) == updated(1)
 
 
 def shard(model, optimizer, state=None):

@@ -265,6 +265,9 @@ class DataPath:
         moved, self._moved = self._moved, False
         return moved
 
+    def link_rate(self):
+        return 0.0
+
     def delays(self):
         """Every other job looks as if a narrow link parted its first two homes from the rest."""
         job, side = self._agent.job, self._agent.address < "a2"

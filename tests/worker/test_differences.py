@@ -9,15 +9,14 @@ from samestep.core.shards.ends import Ends
 from samestep.worker.sharded import _planes, differences
 
 
-def made(base, result):
+def made(base, result, **options):
     ends = base.view(np.uint8), result.view(np.uint8)
-    return differences.make(*ends, base.itemsize, lambda size: np.empty(size, np.uint8))
+    return differences.make(*ends, base.itemsize, lambda size: np.empty(size, np.uint8), **options)
 
 
 def applied(difference, base):
-    weights = base.view(np.uint8).copy()
-    differences.apply(difference, weights, base.itemsize)
-    return weights.tobytes()
+    read = base.view(np.uint8).copy
+    return differences.applied(difference, base.nbytes, base.itemsize, read).tobytes()
 
 
 def stepped(dtype, size):
@@ -44,12 +43,16 @@ def test_noise_and_extremes_come_back_from_any_address(dtype, size):
         base, result = (np.frombuffer(b"." + x.tobytes(), dtype, offset=1) for x in pair)
         difference = made(base, result)
         assert applied(difference, base) == result.tobytes()
-        assert len(difference) <= base.nbytes * 1.01 + 40
+        assert len(difference) <= base.nbytes + 16
 
 
-def test_it_names_the_weights_and_not_its_coding():
+@pytest.mark.parametrize("codes", [True, False])
+def test_it_names_the_weights_and_not_its_coding(codes):
     base, result = stepped(bfloat16, 1000)
-    assert Ends.of(made(base, result)) == (checksum(base.tobytes()), checksum(result.tobytes()))
+    difference = made(base, result, codes=codes)
+    assert Ends.of(difference) == (checksum(base.tobytes()), checksum(result.tobytes()))
+    assert applied(difference, base) == result.tobytes()
+    assert (len(difference) < base.nbytes) == codes
 
 
 @pytest.mark.parametrize(("dtype", "most"), [(bfloat16, 0.25), (np.float32, 0.62)])
@@ -67,9 +70,10 @@ def test_it_is_refused_on_another_base_as_when_it_comes_twice():
             applied(difference, wrong)
 
 
-def test_no_damage_gives_other_weights():
+@pytest.mark.parametrize("codes", [True, False])
+def test_no_damage_gives_other_weights(codes):
     base, result = stepped(bfloat16, 300)
-    difference, refused = made(base, result), 0
+    difference, refused = made(base, result, codes=codes), 0
     damaged = [difference[:stop] for stop in range(16, len(difference))]
     for bit in range(8 * len(difference)):
         damaged.append(difference.copy())

@@ -79,7 +79,7 @@ class ThreadedDataPath:
         bell = os.eventfd(0, os.EFD_CLOEXEC | os.EFD_NONBLOCK)
         self._engine = _data_path.new_engine(bell, THREADS, _EARLY_BYTES)
         self.stripes = Stripes(loop, self._engine, secret, timeout_s, self._unreachable)
-        self.delays = self.stripes.delays
+        self.delays, self.link_rate = self.stripes.delays, self.stripes.link_rate
         self._tables: WeakKeyDictionary[Plan, tuple[Spans, Tables]] = WeakKeyDictionary()
         self._adders = self._moves = self._dealing = 0
         self._has_sent = False

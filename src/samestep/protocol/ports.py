@@ -121,6 +121,9 @@ class DataPath(Protocol):
     def has_moved(self) -> bool:
         """Whether any chunk has been computed or received since the last call."""
 
+    def link_rate(self) -> float:
+        """Its links' bytes a second: infinite if coding would not pay, and 0 until it is known."""
+
     def delays(self) -> Mapping[int, float]:
         """By agent id, the seconds that a round trip took when chunks were last sent, or 0."""
 

@@ -234,10 +234,13 @@ class Session:
         return any(isinstance(message, Give) for message, _ in self._deferred)
 
     def has_result(self) -> bool:
-        """Whether `receive` would return a result at once, and do nothing else."""
+        return self.has_next(Result)
+
+    def has_next(self, kind: Any) -> bool:
+        """Whether `receive` would return a message of this kind at once, and do nothing else."""
         if not self._deferred and self._channel.has_message:
             self._deferred.append(self._read())
-        return bool(self._deferred) and isinstance(self._deferred[0][0], Result)
+        return bool(self._deferred) and isinstance(self._deferred[0][0], kind)
 
     def has_message(self) -> bool:
         """Whether `receive` would return at once. Serves requests for the state."""

@@ -14,6 +14,7 @@ class Declared(Record, frozen=True, tag=True):
     sharding: Sharding | None
     state_bytes: int = 0  # Of all the pieces. It may be left at 0 where memory is ample.
     footprint: Footprint | None = None  # Likewise.
+    hands: int = 1  # How many pieces it works on at once.
 
 
 class RoomWanted(Record, frozen=True, tag=True):
@@ -55,6 +56,7 @@ class Update(Record, frozen=True, tag=True):
 
     piece: int
     writing: Writing
+    link_rate: float = 0.0  # For a trial's difference. See `link_rate` in `protocol.ports`.
 
 
 class SeekFlip(Record, frozen=True, tag=True):

@@ -114,7 +114,7 @@ class ShardedOptimizer:
         limit = self._clip()
         self._factor = 1.0 if limit is None else min(limit / (self._norm + 1e-6), 1.0)
         self._update = update = PieceUpdate(self._optimizer, self.names)
-        self.sharded.update(step, partial(update.apply, weight=means.weight, factor=self._factor))
+        self.sharded.update(step, update.for_step(means.weight, self._factor))
         Link.of(self.sharded).before_write(step, outcome.set_buffers)
 
     def begin_pass(self, outcome: PendingUpdate) -> float:

@@ -4,6 +4,8 @@ A piece's state has the optimizer's keys, and `STARTED`, since torch makes its s
 update. For bfloat16 it is all float32, and `MASTER` has the weights.
 """
 
+from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -15,7 +17,7 @@ from samestep.core.errors import UsageError
 from samestep.state.tensors import as_dtype, tensor_view
 from samestep.torch.inventory import Names
 from samestep.torch.shared.rules import ELEMENTWISE, STEP, Group, State, runs_torchs_step
-from samestep.worker.sharded.holder import Piece
+from samestep.worker.sharded.holder import OnAnyThread, Piece
 
 MASTER, STARTED = "master", "started"
 # These treat each tensor by itself, but not each element. An older torch lacks some.
@@ -61,6 +63,11 @@ class PieceUpdate:
         if tried.dtype != parameter.dtype:
             state[MASTER] = piece.weights.astype(np.float32)
         return state
+
+    def for_step(self, weight: float, factor: float) -> Callable[[Piece], None]:
+        """Matrix products follow their thread's autocast. torch's own threads need the cores."""
+        function = partial(self.apply, weight=weight, factor=factor)
+        return function if self.is_whole or torch.get_num_threads() > 1 else OnAnyThread(function)
 
     def apply(self, piece: Piece, *, weight: float, factor: float) -> None:
         """The gradient is the piece's sum, divided by `weight` and then multiplied by `factor`."""

@@ -109,14 +109,16 @@ class Rule:
     def apply(
         self, defaults: dict[str, Any], groups: list[tuple[dict[str, Any], dict[Tensor, State]]]
     ) -> None:
-        """Updates each group's pieces from their `.grad`. An empty state gets new tensors."""
-        optimizer = self._optimizer
-        optimizer.defaults = defaults
+        """Updates each group's pieces from their `.grad`. An empty state gets new tensors.
+
+        Several threads may call it at once.
+        """
+        optimizer = object.__new__(self._kind)
+        vars(optimizer).update(vars(self._optimizer), defaults=defaults)
         optimizer.param_groups = [dict(options, params=list(own)) for options, own in groups]
         optimizer.state = defaultdict(dict, [pair for _, own in groups for pair in own.items()])
         with torch.no_grad():
             self._step(optimizer)
-        optimizer.param_groups, optimizer.state = [], {}
 
     def is_exact(self, dtype: torch.dtype) -> bool:
         if dtype not in self._exact:

@@ -7,7 +7,8 @@ import signal
 import sys
 from collections.abc import Callable, Container, Iterator, Mapping
 from dataclasses import dataclass, field
-from typing import Any, NamedTuple
+from functools import partial
+from typing import Any, NamedTuple, NoReturn
 
 import numpy as np
 from numpy.typing import NDArray
@@ -35,6 +36,7 @@ from samestep.transport.memory import Bytes
 from samestep.worker.seeding import piece_seed, seed_generators
 from samestep.worker.session import Session
 from samestep.worker.sharded import differences
+from samestep.worker.sharded.hands import Hands, Report
 from samestep.worker.sharded.weights import Weights
 
 
@@ -53,6 +55,18 @@ class Piece:
 
 
 First = Callable[[Piece], Mapping[str, Any]]
+_Order = Build | PieceSum | Update | SeekFlip | NewWeights
+_LOOK_S = 0.001  # How often it looks for more orders while a hand is free.
+
+
+@dataclass(slots=True)
+class OnAnyThread:
+    """An update that draws no random numbers, and may run on several pieces at once."""
+
+    function: Callable[[Piece], None]
+
+    def __call__(self, piece: Piece) -> None:
+        self.function(piece)
 
 
 class StepUpdate(NamedTuple):
@@ -62,36 +76,54 @@ class StepUpdate(NamedTuple):
 
 
 class Holder:
-    def __init__(self, session: Session, weights: Weights, first: First, seed: int) -> None:
+    def __init__(
+        self, session: Session, weights: Weights, first: First, seed: int, hands: int
+    ) -> None:
         self.update: StepUpdate | None = None
         self.before_write: Callable[[], None] | None = None  # Called once, after the commit.
         self._session, self._weights, self._first, self._seed = session, weights, first, seed
+        self._hands, self._is_updating = hands, False
         self._sum: Bytes | None = None
 
     def serve(self, order: ToHolder, data: Bytes | None) -> None:
+        """Also serves the orders that come meanwhile. All of them are done when it returns."""
+        with Hands(self._hands) as hands:
+            self._begin(order, data, hands)
+            while hands.are_busy:
+                if self._session.has_next(_Order):
+                    self._begin(*self._session.receive(), hands)
+                else:
+                    hands.report(_LOOK_S)
+
+    def _begin(self, order: object, data: Bytes | None, hands: Hands) -> None:
         if isinstance(order, Build):
             state = self._build(order.piece, memory.allocate, self._weights.frozen)
-            self._answer(PieceDone(0, block_of(state)), state)
+            hands.give(lambda: self._answer(PieceDone(0, block_of(state)), state))
             return
         assert data is not None
         if isinstance(order, SeekFlip):
-            arrays = dict(enumerate(_arrays_in(data)))
-            is_flip = is_one_flip_away(arrays, order.gap)
-            self._answer(PieceDone(0, None, is_flip=is_flip), None)
+            is_flip = is_one_flip_away(dict(enumerate(_arrays_in(data))), order.gap)
+            hands.give(lambda: self._answer(PieceDone(0, None, is_flip=is_flip), None))
             return
-        if self.update is None:
+        if (update := self.update) is None:
             raise UsageError("only some ranks called `update` of their `Sharded` in this step")
         match order:
             case PieceSum():
                 self._sum = data
-                self._session.snapshots.expect(0)  # The new weights need that room.
             case Update():
-                self._update(self.update, order, data)
+                assert self._sum is not None
+                change, self._sum = self._prepare(update, order, data, self._sum), None
+                is_free = isinstance(update.function, OnAnyThread)
+                hands.give((lambda: change()()) if is_free else change())
+                self._is_updating = True
             case NewWeights(piece):
+                if self._is_updating:  # Updates read the old weights.
+                    self._is_updating = False
+                    hands.finish()
                 before, self.before_write = self.before_write, None
                 if before:
                     before()
-                self._apply(self.update.step, piece, data)
+                hands.give(partial(self._apply, update.step, piece, data))
 
     def size_of(self, index: int) -> int:
         """The bytes of a piece's state, once none of it is frozen."""
@@ -113,56 +145,65 @@ class Holder:
             made.append((self._weights.tensors[at], segment, state))
         return piece_file.write(made, allocate)
 
-    def _update(self, update: StepUpdate, order: Update, lent: Bytes) -> None:
+    def _prepare(
+        self, update: StepUpdate, order: Update, lent: Bytes, sums: Bytes
+    ) -> Callable[[], Callable[[], Report]]:
+        """Gives state to tensors that have thawed, and returns the rest of the update."""
         index, is_trial = order.piece, order.writing is Writing.NOWHERE
-        region = memory.region_of(lent) if order.writing is Writing.IN_PLACE else None
-        allocate = _private if is_trial else memory.allocate
         tensors = [segment.tensor for segment in self._weights.pieces[index]]
         kept = {at: each.arrays for at, each in zip(tensors, piece_file.read(lent), strict=True)}
+        thawed = None
         if any(update.has_gradient[at] and not kept[at] for at in tensors):
             frozen = [at for at in tensors if not (update.has_gradient[at] or kept[at])]
-            state, region = self._build(index, allocate, frozen, kept), None
-        elif region is not None:
+            thawed = self._build(index, _private if is_trial else memory.allocate, frozen, kept)
+        return partial(self._update, update, order, lent, thawed, sums)
+
+    def _update(
+        self, update: StepUpdate, order: Update, lent: Bytes, state: Bytes | None, sums: Bytes
+    ) -> Callable[[], Report]:
+        """Runs the program's function. What it returns may run on any thread."""
+        index, is_trial = order.piece, order.writing is Writing.NOWHERE
+        in_place = order.writing is Writing.IN_PLACE and state is None
+        if region := memory.region_of(lent) if in_place else None:
             state = region.lend(len(lent))
-        else:
-            state = _copy(lent, allocate)
-        assert self._sum is not None
-        sums, self._sum = _copy(self._sum, _private).view(self._weights.dtypes[index]), None
-        weights = self._read_weights(index)
-        seed_generators(piece_seed(self._seed, update.step, index))
+        elif state is None:
+            state = _copy(lent, _private if is_trial else memory.allocate)
+        sums = _copy(sums, _private).view(self._weights.dtypes[index])
+        base = self._read_weights(index)
+        weights = _copy(base, _private) if is_trial else base
+        if not isinstance(update.function, OnAnyThread):
+            seed_generators(piece_seed(self._seed, update.step, index))
         stretches = zip(self._pieces(index, weights), piece_file.read(state), strict=True)
         for (segment, piece), stretch in stretches:
             if update.has_gradient[segment.tensor]:
                 piece.sum = sums[segment.in_piece].reshape(piece.weights.shape)
                 _run(update.function, piece, stretch.arrays)
         if is_trial:
-            base, width = self._read_weights(index), self._weights.dtypes[index].itemsize
-            difference = differences.make(base, weights, width, memory.allocate)
-            self._answer(PieceDone(Ends.of(difference).result, None), memory.as_gift(difference))
-        else:
-            done = PieceDone(checksum(weights), block_of(state), totals_of(_arrays_in(state)))
-            self._answer(done, None if region else state)
+            return partial(self._tried, update.step, order, base, weights)
+        return partial(self._written, weights, state, is_new=region is None)
 
-    def _apply(self, step: int, index: int, difference: Bytes) -> None:
-        """After a failure only some pieces are new, so the program must not see its weights.
+    def _tried(self, step: int, order: Update, base: Bytes, weights: Bytes) -> Report:
+        """The ranks' digests are compared before the commit, so then all have this `base`."""
+        if not self._weights.is_as_digested(order.piece, base):
+            why = "its old weights have changed since the step function returned"
+            return partial(_give_up, step, f"make the new weights of piece {order.piece}", why)
+        width = self._weights.dtypes[order.piece].itemsize
+        codes = differences.pays(order.link_rate, width, self._hands)
+        difference = differences.make(base, weights, width, memory.allocate, codes=codes)
+        return self._answer(PieceDone(Ends.of(difference).result, None), memory.as_gift(difference))
 
-        The worker then ends as if it had been killed here. A crash would count as a failure of its
-        pass, for which the whole job goes back to a checkpoint.
-        """
-        weights = self._read_weights(index)
+    def _written(self, weights: Bytes, state: Bytes, *, is_new: bool) -> Report:
+        done = PieceDone(checksum(weights), block_of(state), totals_of(_arrays_in(state)))
+        return self._answer(done, state if is_new else None)
+
+    def _apply(self, step: int, index: int, difference: Bytes) -> Report:
+        width = self._weights.dtypes[index].itemsize
+        size, read = self._weights.lengths[index] * width, partial(self._read_weights, index)
         try:
-            differences.apply(difference, weights, self._weights.dtypes[index].itemsize)
+            self._weights.write(index, differences.applied(difference, size, width, read))
         except differences.Misapplied as error:
-            why = (
-                f"step {step}: this rank cannot take the new weights of piece {index}, since "
-                f"{error}. Either its memory is faulty, or the program wrote to the weights after "
-                "the step function had returned. A new worker will fetch them whole"
-            )
-            try:
-                print(why, file=sys.stderr, flush=True)
-            finally:
-                signal.raise_signal(signal.SIGKILL)
-        self._weights.write(index, weights)
+            return partial(_give_up, step, f"take the new weights of piece {index}", str(error))
+        return lambda: None
 
     def _read_weights(self, index: int) -> Bytes:
         dtype = self._weights.dtypes[index]
@@ -177,9 +218,29 @@ class Holder:
             shaped = values.reshape(tensor.shape) if tensor.whole else values
             yield segment, Piece(tensor.name, segment.start, shaped)
 
-    def _answer(self, done: PieceDone, data: Bytes | None) -> None:
-        self._session.queue(done, data)
-        self._session.flush()
+    def _answer(self, done: PieceDone, data: Bytes | None) -> Report:
+        def answer() -> None:
+            self._session.queue(done, data)
+            self._session.flush()
+
+        return answer
+
+
+def _give_up(step: int, task: str, why: str) -> NoReturn:
+    """The weights are wrong or half new, so the worker ends as if it had been killed here.
+
+    A crash would count as a failure of its pass, for which the whole job goes back to a checkpoint.
+    """
+    text = (
+        f"step {step}: this rank cannot {task}, since {why}. Either its memory is faulty, or the "
+        "program wrote to the weights after the step function had returned. A new worker will "
+        "fetch them whole"
+    )
+    try:
+        print(text, file=sys.stderr, flush=True)
+    finally:
+        signal.raise_signal(signal.SIGKILL)
+    raise AssertionError
 
 
 def _run(function: Callable[[Piece], object], piece: Piece, state: dict[str, NDArray[Any]]) -> None:

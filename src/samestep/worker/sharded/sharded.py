@@ -14,6 +14,7 @@ from samestep.state.tensors import as_array
 from samestep.worker.body.run import BodyRun
 from samestep.worker.body.stand_in import StandIn
 from samestep.worker.session import Session
+from samestep.worker.sharded import hands
 from samestep.worker.sharded.fit import require_room
 from samestep.worker.sharded.gradients import Gradients, Habits
 from samestep.worker.sharded.holder import First, Holder, Piece, StepUpdate
@@ -115,10 +116,12 @@ class Link:
         return sharded._link
 
     def begin_loop(self, session: Session, seed: int, crew: Crew) -> None:
-        self._session, self.holder = session, Holder(session, self.weights, self._first, seed)
+        count = hands.count_for(max(self.weights.lengths), crew.workers)
+        self._session = session
+        self.holder = Holder(session, self.weights, self._first, seed, count)
         sizes = require_room(self.weights, self.holder, crew)
         session.serve_piece = self.holder.serve
-        session.queue(Declared(self.weights.specs.sharding, *sizes))
+        session.queue(Declared(self.weights.specs.sharding, *sizes, hands=count))
 
     def gradients(self, run: BodyRun) -> Gradients:
         if self._session is None:
@@ -136,4 +139,5 @@ class Link:
         self._gradients.pop(run, None)
 
     def end_run(self) -> None:
+        self.weights.forget_digests()
         self._gradients, self.holder.update, self.holder.before_write = {}, None, None

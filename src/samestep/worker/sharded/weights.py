@@ -2,7 +2,7 @@
 
 from bisect import bisect_right
 from collections.abc import Collection, Iterator, Mapping
-from itertools import accumulate, pairwise
+from itertools import accumulate, chain, pairwise
 from typing import Any
 
 import numpy as np
@@ -15,7 +15,7 @@ from samestep.core.reduce import arithmetic
 from samestep.core.shards.cut import Segment, Tensor, cut, length
 from samestep.core.shards.specs import Specs
 from samestep.device.arrays import on_device
-from samestep.state.bulk import scan_all
+from samestep.state.bulk import on_threads
 from samestep.state.tree import Flattener
 from samestep.transport.memory import Bytes
 
@@ -54,6 +54,7 @@ class Weights:
         identity = digest_of((self.tensors, rounds) if rounds else self.tensors)
         self.specs = Specs(Sharding(identity, self.lengths, codes, copies, rounds))
         self._segments: list[list[tuple[int, Segment]]] = [[] for _ in self.tensors]
+        self._digested: dict[Segment, int] = {}
         for segment, piece in sorted((x, at) for at, each in enumerate(self.pieces) for x in each):
             self._segments[segment.tensor].append((piece, segment))
 
@@ -81,8 +82,23 @@ class Weights:
 
     def digests(self) -> dict[str, int]:
         """The commit replaces the weights, so a later check would miss that ranks had differed."""
-        scans = scan_all([self._flat(index) for index in range(len(self.tensors))])
-        return {each.name: digest for each, (digest, _) in zip(self.tensors, scans, strict=True)}
+        flat = list(map(self._flat, range(len(self.tensors))))
+
+        def digest(each: Segment) -> None:
+            self._digested[each] = _digest(each, flat[each.tensor][each.start : each.stop])
+
+        on_threads(digest, list(chain(*self.pieces)), sum(each.nbytes for each in flat))
+        sums = (sum(self._digested[x] for _, x in own) % 2**64 for own in self._segments)
+        return dict(zip(self.indexes, sums, strict=True))
+
+    def is_as_digested(self, piece: int, data: Bytes) -> bool:
+        """Whether this copy of a piece has what `digests` has seen in this step, if anything."""
+        values = data.view(self.dtypes[piece])
+        segments = self.pieces[piece] if self._digested else ()
+        return all(_digest(x, values[x.in_piece]) == self._digested[x] for x in segments)
+
+    def forget_digests(self) -> None:
+        self._digested = {}
 
     def require_saved(self, state: dict[Any, Any]) -> None:
         """Raises `UsageError` unless each has memory of its own, which a restore fills."""
@@ -109,6 +125,11 @@ class Weights:
         if _describe(tensor.name, array, tensor.whole) != tensor:
             raise UsageError(f"the weights {tensor.name!r} of `Sharded` changed shape or dtype")
         return array.reshape(-1)
+
+
+def _digest(segment: Segment, values: NDArray[Any]) -> int:
+    """Those of a tensor's segments add up to the tensor's."""
+    return arithmetic.checksum(values.view(np.uint8), segment.start * values.itemsize)
 
 
 def _has_no_gaps(array: NDArray[Any]) -> bool:

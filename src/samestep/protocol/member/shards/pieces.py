@@ -34,6 +34,7 @@ class Pieces:
     def __init__(self, workers: LocalWorkers, directive: Callable[[], Directive]) -> None:
         self._workers, self._directive = workers, directive
         self.specs: Specs | None = None  # Once a worker has declared its `Sharded`.
+        self.hands = 1  # See `Declared`.
         self.is_declared = False  # Also if a worker has said that it has none.
         self.footprint: Footprint | None = None
         self.placement: Placement | None = None
@@ -77,6 +78,7 @@ class Pieces:
         self.is_declared, sharding = True, declared.sharding
         if sharding is None:
             return
+        self.hands = declared.hands
         if self.specs is None:
             self.specs, self.footprint = Specs(sharding), declared.footprint
             self._place()

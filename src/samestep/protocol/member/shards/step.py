@@ -52,7 +52,6 @@ from samestep.protocol.member.shards.sums import Sums
 from samestep.protocol.member.worker import Answered, Worker
 from samestep.protocol.ports import MemberPort
 
-_ERRANDS = 2  # So that a worker finds its next piece waiting.
 _NOTHING: Bytes = np.empty(0, np.uint8)
 
 
@@ -190,7 +189,8 @@ class ShardedStep:
         if not self._step and all(run.assignment.action >= Action.CLOSE for run in runs):
             return True  # The job ends before it needs any.
         able = [x for x in [x for x in voters if x.trusted] or voters if x.takes_errands]
-        while free := [worker for worker in able if len(worker.errands) < _ERRANDS]:
+        # One more than it works on, so that a worker finds its next piece waiting.
+        while free := [worker for worker in able if len(worker.errands) <= pieces.hands]:
             if not self._deal(min(free, key=lambda worker: len(worker.errands))):
                 break
         if self._awaited or None in self._tried.values() or not pieces.is_complete:
@@ -286,8 +286,8 @@ class ShardedStep:
         piece = next((x for x in self._untried if x in self._sums and x in pieces.held), None)
         if piece is not None:
             self._untried.remove(piece)
-            order, state = Update(piece, Writing.NOWHERE), pieces.held[piece].data
-            self._order(worker, order, state, partial(self._publish, piece))
+            order = Update(piece, Writing.NOWHERE, self._port.data.link_rate())
+            self._order(worker, order, pieces.held[piece].data, partial(self._publish, piece))
         elif not self._step and (missing := pieces.missing):
             worker.begin_errand(pieces.write(missing[0], worker, lambda _: None))
             self._port.workers.send(worker.local_rank, Build(missing[0]))
