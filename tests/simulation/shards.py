@@ -111,7 +111,7 @@ class ShardedWorker(LendingWorker):
         referee = self.job.referee
         match message:
             case Admit():
-                self._say(Declared(self.job.specs.sharding, FOOTPRINT.thawed, FOOTPRINT))
+                self._say(Declared(self.job.specs.sharding, FOOTPRINT))
                 self._new = []
             case Build(piece):
                 require(self.step == 0, f"{self.address} built piece {piece} anew")

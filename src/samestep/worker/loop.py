@@ -26,7 +26,7 @@ from samestep.core.order.order import Order
 from samestep.core.order.steps import slots_at
 from samestep.core.reduce.tree import cut
 from samestep.core.reduce.work import Work
-from samestep.core.shards.room import Crew
+from samestep.core.shards.budget import Crew
 from samestep.data.feed import Feed
 from samestep.state.checkpoint_file import carried_in
 from samestep.state.contents import parts

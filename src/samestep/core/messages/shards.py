@@ -12,8 +12,7 @@ class Declared(Record, frozen=True, tag=True):
     """From a worker, as its loop begins: how its `Sharded` is cut, if it has one."""
 
     sharding: Sharding | None
-    state_bytes: int = 0  # Of all the pieces. It may be left at 0 where memory is ample.
-    footprint: Footprint | None = None  # Likewise.
+    footprint: Footprint | None = None  # It may be left out where memory is ample.
     hands: int = 1  # How many pieces it works on at once.
 
 

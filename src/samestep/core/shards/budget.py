@@ -16,7 +16,6 @@ from samestep.core.entries import Budget, Footprint, Machine, Placement, Shardin
 from samestep.core.reduce import arithmetic, tree
 from samestep.core.shards.mending import FULLEST
 from samestep.core.shards.placement import holders
-from samestep.core.shards.room import Crew
 
 # Parts of a machine's memory.
 _PROGRAM = 1 / 9  # For the libraries and the activations.
@@ -80,7 +79,20 @@ class Load(NamedTuple):
         return Load(most / sum(lengths), max(owned.values()) / sum(lengths))
 
 
-@lru_cache(maxsize=4)
+class Crew(NamedTuple):
+    """The job's size."""
+
+    world_size: int
+    machines: int
+    slots: int
+    balance: bool
+
+    @property
+    def workers(self) -> int:
+        return max(self.world_size // self.machines, 1)
+
+
+@lru_cache(maxsize=8)
 def plan(
     sharding: Sharding,
     footprint: Footprint | None,

@@ -94,7 +94,8 @@ class ShardedOptimizer:
             if not reentry.must_wait():
                 take(parameter)
 
-        with kept_pages(self._largest + _LAYERS_BYTES), Courier() as courier, ExitStack() as hooks:
+        stretch = min(self._largest + _LAYERS_BYTES, Link.of(self.sharded).kept)
+        with kept_pages(stretch), Courier() as courier, ExitStack() as hooks:
             for each in self.names:
                 if each.requires_grad:
                     register: Any = each.register_post_accumulate_grad_hook

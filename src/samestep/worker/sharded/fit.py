@@ -2,8 +2,7 @@
 
 from samestep.core.entries import Footprint
 from samestep.core.errors import UsageError
-from samestep.core.shards.budget import Sizes, shortfall
-from samestep.core.shards.room import Crew
+from samestep.core.shards.budget import Crew, Sizes, shortfall
 from samestep.system.memory_limit import memory_limit
 from samestep.worker.sharded.holder import Holder
 from samestep.worker.sharded.weights import Weights
@@ -11,19 +10,19 @@ from samestep.worker.sharded.weights import Weights
 _AMPLE = 32  # With so many times the weights, the state is not worth measuring.
 
 
-def require_room(weights: Weights, holder: Holder, crew: Crew) -> tuple[int, Footprint | None]:
+def require_room(weights: Weights, holder: Holder, crew: Crew) -> Footprint | None:
     """Returns what the job needs, unless nothing depends on that."""
     sharding, limit = weights.specs.sharding, memory_limit()
     sizes = Sizes.of(sharding)
     if sizes.leaf * _AMPLE * crew.workers < limit and not crew.balance:
-        return 0, None
+        return None
     states, frozen = _state_bytes(weights, holder), weights.frozen
     trained = {at for at, x in enumerate(weights.pieces) if any(y.tensor not in frozen for y in x)}
     state = sum(states[at] for at in trained)
     footprint = Footprint(sizes.leaf, state, *Sizes.of(sharding, trained), sum(states))
     if lack := shortfall(footprint, sharding.copies, crew, limit):
         raise UsageError(f"this machine has {lack}")
-    return footprint.thawed, footprint
+    return footprint
 
 
 def _state_bytes(weights: Weights, holder: Holder) -> list[int]:

@@ -8,9 +8,10 @@ from numpy.typing import NDArray
 from samestep.core.errors import UsageError
 from samestep.core.messages.shards import Declared
 from samestep.core.order.steps import whole_number
-from samestep.core.shards.room import Crew
+from samestep.core.shards.budget import Crew, kept
 from samestep.core.shards.specs import NORM, NORM_CALL, UPDATE_CALL
 from samestep.state.tensors import as_array
+from samestep.system.memory_limit import memory_limit
 from samestep.worker.body.run import BodyRun
 from samestep.worker.body.stand_in import StandIn
 from samestep.worker.session import Session
@@ -110,6 +111,7 @@ class Link:
         self._session: Session | None = None
         self._gradients: dict[BodyRun, Gradients] = {}
         self._habits = Habits()
+        self.kept = 0  # As in `Budget`.
 
     @staticmethod
     def of(sharded: Sharded) -> "Link":
@@ -119,9 +121,10 @@ class Link:
         count = hands.count_for(max(self.weights.lengths), crew.workers)
         self._session = session
         self.holder = Holder(session, self.weights, self._first, seed, count)
-        sizes = require_room(self.weights, self.holder, crew)
+        self.kept = kept(memory_limit(), crew.workers)
+        footprint = require_room(self.weights, self.holder, crew)
         session.serve_piece = self.holder.serve
-        session.queue(Declared(self.weights.specs.sharding, *sizes, hands=count))
+        session.queue(Declared(self.weights.specs.sharding, footprint, hands=count))
 
     def gradients(self, run: BodyRun) -> Gradients:
         if self._session is None:

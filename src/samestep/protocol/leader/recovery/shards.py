@@ -21,7 +21,6 @@ from samestep.core.order.steps import slots_at
 from samestep.core.roles import Role
 from samestep.core.shards import budget as budgets
 from samestep.core.shards.placement import holders, owned_by_speed, place
-from samestep.core.shards.room import Crew
 from samestep.protocol.halt import MustHalt, other_cut
 from samestep.protocol.history import History
 from samestep.protocol.layout import contributors, placement_of, possible_holders
@@ -132,7 +131,7 @@ def shortfall(history: History, machines: Sequence[Machine]) -> str:
     memory = min(each.memory for each in {*machines} & {*view.machines} or machines)
     workers = sum(each.workers for each in machines)
     slots = slots_at(start.settings.slots, history.cursor) or workers
-    crew = Crew(workers, len(machines), slots, start.balance)
+    crew = budgets.Crew(workers, len(machines), slots, start.balance)
     lack = budgets.shortfall(history.footprint, sharding.copies, crew, memory) if memory else ""
     return lack and f"the sharded state does not fit on {len(machines)}: a machine has {lack}"
 
