@@ -55,3 +55,28 @@ Five planted faults fail it. It has no agents or consensus, and its listings are
 
 - Rule 3 needs a listing that shows a file made before it began. Object stores and local disks give that. An NFS client may cache a listing, and no file server was tried.
 - A machine with another program may form the set of an empty pool. Its agent is turned away, and it keeps the seats until another machine takes them.
+
+## The wait for a new set, and who watches the folder
+
+A pool that lost two hosts with seats stood for 43 s before its next view. A trace showed three waits in a row: three time-outs for the set's file, a pause of up to 2.5 s, and one time-out in which the new leader waits for the old machines.
+Three time-outs guard against a slow store. But a machine that also gets no answer from a leader has a second sign, so its time now counts threefold. The pause has gone.
+
+| Five machines on a busy host, two of them frozen, default time-outs | Until the claim, s | Until the job runs | Until it has passed the step of the loss |
+| --- | --- | --- | --- |
+| Before | 36.2, 34.4, 34.1 | 51.0, 49.6, 51.2 | 52.4, 51.7, 52.8 |
+| After | 13.0, 13.4, 15.0 | 26.5, 30.1, 29.1 | 28.7, 31.5, 31.7 |
+
+Each row's three runs ran side by side, and the rows one after the other.
+The new leader's time-out stays. No old agent can come back, but in that time the others gather, and a first view of the least machines would replay slowly.
+Workers still begin anew. The shared history lags by a second or two, so with short steps it would seldom have a live state's step.
+
+Each machine also listed the folder and read two files every 2.5 s, and each agent listed the checkpoints every 5 s. That is about 2,000 requests a second at 1,000 machines, by a design review's estimate.
+
+| Who | Now looks |
+| --- | --- |
+| A host with a seat | As before. It writes the set's file, and sees a later claim |
+| Any other host | While no leader answers it, or its leader cannot save. Without that second case, it would stay for good with three hosts whose mounts had failed |
+| An agent | While its listing lacks the checkpoint that the leader names as the newest, while the job waits, and after its own work there |
+
+An agent could have listed once at each new checkpoint. But a folder that was unmounted at that moment would then look empty at the next fault.
+In a test on real processes, a machine with no seat makes no request for 6 s. The rate at 1,000 machines was not measured.

@@ -50,6 +50,23 @@ sys.addaudithook(audit)
 """
 
 
+class WatchedStore(OwnPool):
+    hook = """
+import os, sys
+folder, host = os.environ["FAULT_FOLDER"], os.environ.get("POOL_HOST")
+
+def audit(event, arguments):
+    if event in ("open", "os.listdir", "os.scandir") and f"{folder}/shared" in str(arguments[0]):
+        with open(f"{host}.requests", "a") as log:
+            print(event, arguments[0], file=log)
+if host:
+    sys.addaudithook(audit)
+"""
+
+    def requests(self, name):
+        return (self.folder / f"{name}.requests").read_text().splitlines()
+
+
 def has_saved(pool):
     pool.until(lambda: Archive(pool.shared).length() > 20)
 
@@ -100,6 +117,24 @@ def test_a_machine_that_comes_while_the_store_hangs_deposes_nobody(make, fault_f
     pool.has(4)
     stops_in_fixed_bits(pool, fault_free)
     assert pool.sign.number == 1
+
+
+def test_a_machine_that_hears_a_leader_leaves_the_store_alone(make, fault_free):
+    pool = make(WatchedStore, pool="2-4", program=ENDLESS | {"slot_ms": 100}, machine_timeout=10)
+    names = [pool.add() for _ in range(4)]
+    (plain,) = set(names) - set(pool.seated())
+    pool.has(4)
+
+    def is_quiet():
+        before = pool.requests(plain)
+        time.sleep(6)  # Longer than any period at which it would look.
+        return pool.requests(plain) == before
+
+    pool.until(is_quiet, "a machine with no seat to leave the store alone")
+    pool.kill_hosts(*pool.seated()[:2])
+    pool.until(lambda: pool.sign.number > 1)
+    pool.has(2)
+    stops_in_fixed_bits(pool, fault_free)
 
 
 def test_a_pools_machine_leaves_a_launch_alone_that_has_taken_the_job_over(make):

@@ -32,6 +32,17 @@ def test_each_set_that_is_cut_short_gives_the_next_twice_the_time(tmp_path, monk
     assert waits == [12, 24, 48, 12]
 
 
+def test_a_set_that_neither_answers_nor_shows_itself_gets_one_time_out(tmp_path, monkeypatch):
+    monkeypatch.setattr(set_watch.time, "monotonic", count().__next__)
+    assert pool_sets.form(tmp_path, sign(1))
+    watch = set_watch.Watch(tmp_path, timeout_s=4)
+    for _ in range(20):
+        pool_sets.show(tmp_path, sign(1))
+        watch.look(is_stranded=True)
+        assert not watch.is_vacant
+    assert next(at for at in count() if watch.look(is_stranded=True) or watch.is_vacant) == 4
+
+
 def test_a_set_that_formed_beneath_the_mount_point_is_not_taken_for_the_pools(tmp_path):
     assert pool_sets.form(tmp_path, sign(1))
     pool_sets.show(tmp_path, pool_sets.Sign(1, "another", Seats.of(["b:1"]), 1))

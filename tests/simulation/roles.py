@@ -311,6 +311,9 @@ class Disk:
     def share(self):
         pass
 
+    def note_newest(self, files):
+        pass
+
     def files(self):
         return list(self.home.files)
 

@@ -81,6 +81,7 @@ class BackgroundDisk:
         self._sweeps = False  # Whether it has been a writer of blocks. A few such are enough.
         self.copying = 0  # The size of the earlier checkpoint that is on its way to be shared.
         self._shares = self._has_shared = self._is_closed = False
+        self._newest: Sequence[tuple[int, int]] | None = None  # As told since the last look.
         self._timer = loop.call_later(_LOOK_EVERY_S, self._look)
         self._first_look = self._do(self._note_old_drafts, lambda _: None)
 
@@ -174,6 +175,9 @@ class BackgroundDisk:
         if self._shared and self.admitted and not self._shares:
             self._shares = True
             self._do(self._share_own, lambda _: None)
+
+    def note_newest(self, files: Sequence[tuple[int, int]]) -> None:
+        self._newest = files
 
     def files(self) -> Sequence[tuple[int, int]]:
         return sorted(self._shelf.files - self._leaving)
@@ -431,7 +435,13 @@ class BackgroundDisk:
         def again(_: None) -> None:
             self._timer = self._loop.call_later(_LOOK_EVERY_S, self._look)
 
-        self._do(self._share_own, again)
+        newest, self._newest, shelf = self._newest, None, self._shelf
+        is_current = newest is not None and not (newest and shelf.files.isdisjoint(newest))
+        is_idle = not shelf.trouble and self._shares == self._has_shared
+        if self._shared and is_current and is_idle:
+            again(None)
+        else:
+            self._do(self._share_own, again)
 
     def _do(
         self, work: Callable[[], Outcome], then: Callable[[Outcome], None]

@@ -70,9 +70,10 @@ def serve_pool(commands: Commands, shared: Location, *, seats: int, port: int) -
             found = None
         if isinstance(found, RunResult):
             return found
-        if found and (end := _serve_set(commands, watch, found)):
+        if not found:
+            time.sleep(watch.newcomers_pause_s)
+        elif end := _serve_set(commands, watch, found):
             return end
-        time.sleep(watch.newcomers_pause_s)
 
 
 async def _await_folder(
@@ -246,6 +247,12 @@ class _Machine(OneMachine):
         super()._note(status)
         self._is_short = len(status.agents) < self._watch.least
 
+    @property
+    def _has_sound_leader(self) -> bool:
+        """Whether one has answered this machine's last question, and can save the history."""
+        word = self.client.leaders_word
+        return bool(word and not word.coordinator.waiting_for and self.client.unled_since is None)
+
     async def keep_seats(self) -> None:
         await asyncio.gather(super().keep_seats(), self._keep_sign())
 
@@ -267,9 +274,15 @@ class _Machine(OneMachine):
         """Shows that the set has a leader, and ends this machine's part in one that has none."""
         watch, word = self._watch, None
         is_forming = len(self.commands.coordinators) == len(self.commands.addresses)
+        is_at_ease = False
         while True:
             is_led = word is not (word := self.client.leaders_word)
             is_forming &= not is_led
+            # Hosts with seats watch the folder. One more look withdraws this one's doubt.
+            was_at_ease, is_at_ease = is_at_ease, self._has_sound_leader
+            if was_at_ease and is_at_ease and not self.commands.coordinators:
+                await asyncio.sleep(watch.every_s / 4)
+                continue
             with suppress(DataError):
                 is_stranded = self.client.unled_since is not None
                 await on_a_thread(partial(watch.look, is_led=is_led, is_stranded=is_stranded))

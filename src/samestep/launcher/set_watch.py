@@ -12,7 +12,7 @@ from samestep.storage import pool_sets
 from samestep.storage.pool_sets import Latest
 from samestep.system.paths import Location
 
-_VACANT_TIMEOUTS = 3
+_VACANT_TIMEOUTS = 3  # By the folder alone, which may be slow. One, if no leader answers either.
 _LOOKS_A_TIMEOUT = 4
 _LONGEST_PAUSE_S = 2.5  # A newcomer waits for one look of a host with a seat.
 
@@ -73,8 +73,8 @@ class Watch:
     def look(self, *, is_led: bool = False, is_stranded: bool = False) -> None:
         """A machine `is_stranded` while it calls the set in vain. Blocks, and raises `DataError`.
 
-        That counts only against a set that has too few machines to train, and only while the
-        stranded ones are enough. Otherwise a new set would end every worker, and then wait too.
+        Against a set that shows itself, that counts only if it has too few machines to train, and
+        while the stranded ones are enough. Otherwise a new set would end every worker in vain.
         """
         still_s, self._still_s = self._still_s, 0.0
         stranded_s, self._stranded_s = self._stranded_s, 0.0
@@ -88,7 +88,7 @@ class Watch:
         elif before.claimed and not is_led:
             if self.seen == before:
                 pool_sets.require_writable(self.shared)
-                self._still_s = still_s + passed_s
+                self._still_s = still_s + passed_s * (_VACANT_TIMEOUTS if is_stranded else 1)
             if is_doubted and (not is_stranded or self._stranded.count() >= self.least):
                 self._stranded_s = stranded_s + passed_s * is_stranded
         self._looked_at = time.monotonic()

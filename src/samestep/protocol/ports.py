@@ -211,6 +211,9 @@ class Disk(Protocol):
     def share(self) -> None:
         """Copies this folder's checkpoints to the shared one, if any. Later saves wait."""
 
+    def note_newest(self, files: Sequence[tuple[int, int]]) -> None:
+        """While this is repeated, a shared folder is listed only if `files()` has none of these."""
+
     def files(self) -> Sequence[tuple[int, int]]:
         """The step and digest of each checkpoint."""
 

@@ -26,6 +26,12 @@ class Retention:
         self._last_written = 0  # A replay's checkpoint is older than others, and as much wanted.
         self._began_at = 0.0
 
+    @property
+    def newest(self) -> tuple[File, ...]:
+        """The files of the checkpoint that was written last."""
+        known = self.kept.get(self._last_written)
+        return tuple(known.files) if known else ()
+
     def needs(self, file: File, *, entries: int) -> bool:
         """Whether the ledger, or a copy that has at least so many of its entries, needs it."""
         known = self.kept.get(file[0])

@@ -138,6 +138,7 @@ class HeartbeatReply(Record, frozen=True, tag=True):
     before: int = 0  # With `discard`, the first edition that is not meant. See `SavePlan`.
     copy: Copy | None = None
     rank_zero: Stand | None = None  # The latest that a heartbeat has brought.
+    newest: tuple[tuple[int, int], ...] = ()  # The files of the checkpoint that was written last.
 
 
 class Busy(Record, frozen=True, tag=True):

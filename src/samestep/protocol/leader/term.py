@@ -239,7 +239,8 @@ class Term:
         orders = unwanted, invitation, needed, join, entries, self.copies.orders.get(agent)
         self._rank_zero = heartbeat.rank_zero or self._rank_zero
         news = self._short_view if view and heartbeat.view + 1 == view.number else view
-        self.port.send(agent, HeartbeatReply(self.directive, news, *orders, self._rank_zero))
+        known = self._rank_zero, self.history.retention.newest
+        self.port.send(agent, HeartbeatReply(self.directive, news, *orders, *known))
 
     def order_copies(self) -> None:
         for agent in self.copies.review():

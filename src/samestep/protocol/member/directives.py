@@ -48,6 +48,8 @@ class Directives:
                 context.barriers.release(message.rank_zero)
                 if message.discard and self._has_served and message.directive == context.directive:
                     self._port.disk.discard(message.discard, message.needed, message.before)
+                if context.directive.action is not Action.WAIT:
+                    self._port.disk.note_newest(message.newest)
                 if message.join:
                     self._steps.checkpoints.join(message.join)
                 if context.place is None and message.directive == context.directive:
