@@ -72,7 +72,6 @@ class Referee:
         self._computed = {}  # By dealing and step, the ranks for which an agent has voted.
         self._voters = {}  # Likewise their workers, and whether each has digested its state.
         self._followed, self._last_votes = set(), {}
-        self._passless = {}  # By follower, the last step that had a vote without a pass.
         self._applied = {}
         self._began = {}  # The last step whose body each worker has begun.
         self._finishers = set()
@@ -98,10 +97,6 @@ class Referee:
             case View():
                 self._require_enrolled(entry)
                 self.passes.viewed(entry)
-                if entry.source is not StateSource.LIVE:  # All run the passes from there again.
-                    self._passless = {
-                        x: at for x, at in self._passless.items() if at <= entry.start
-                    }
                 self._world.events[f"View from {entry.source.name}"] += 1
                 self._world.events["lone survivor ahead"] += bool(entry.ahead)
                 self._world.events["slow machine swapped"] += "stayed slow" in entry.reason
@@ -230,7 +225,6 @@ class Referee:
     def entered(self, worker):
         step, task = worker.step, worker.go.assignment
         require(step <= self.history.cursor, f"{worker.address} is past the cursor")
-        self._require_no_pass_to_compare(worker.agent)
         if task.action is Action.FINISH:
             require(step == self._finished_at == self._job.end, "left the loop early")
             took_break = worker.left or self.history.broke_at is None or self.history.view.unproven
@@ -274,16 +268,11 @@ class Referee:
         self._last_votes[agent] = vote
         if vote.step < self.history.cursor:  # The ledger has the results to compare with.
             self._followed.difference_update(agent.member.context.local_workers.all)
-        # Followers compare their passes with this. But no pass leads to a fork's first step.
-        following = agent.member.context.attempt.layout.following
-        if following and vote.step > self.history.origin and not vote.findings.layers:
+        context = agent.member.context
+        is_passless = vote.step > self.history.origin and not vote.findings.layers
+        if is_passless and context.attempt.layout.following:
             self._world.events["vote without a pass, beside a follower"] += 1
-            unheld = set(following).difference(agent.member.context.directive.entering)
-            require(not unheld, f"{agent.address} supplies a step, and missed its pass")
-            self._passless.update(dict.fromkeys(following, vote.step))
-            for follower in self._job.agents():
-                if follower.machine.id in following:
-                    self._require_no_pass_to_compare(follower)
+        self._world.events["vote of an entrant"] += agent.machine.id in context.directive.donors
         is_back = agent.machine.id in agent.member.context.view.behind
         self._world.events["follower taken back"] += is_back
         self.following(x for x in agent.member.context.local_workers.all if x.absent and x.step)
@@ -295,13 +284,14 @@ class Referee:
             if worker.run and worker.run.done
         )
 
-    def _require_no_pass_to_compare(self, agent):
-        """A machine that missed a pass may supply that step only to those that miss it too."""
-        step = self._passless.get(agent.machine.id, 0)
-        early = any(
-            x.since is not None and x.since < step for x in agent.member.context.local_workers.all
-        )
-        require(not early, f"{agent.address} runs a pass that a supplier of step {step} missed")
+    def supplied(self, agent, machine, piece):
+        """A follower compares its pass with this. But no pass leads to a fork's first step."""
+        if piece.voted is None or piece.voted.layers or piece.step <= self.history.origin:
+            return
+        for follower in (each for each in self._job.agents() if each.machine == machine):
+            workers = follower.member.context.local_workers.all
+            early = any(x.since is not None and x.since < piece.step for x in workers)
+            require(not early, f"{agent.address} supplies a step, and missed its pass")
 
     def following(self, workers):
         self._followed.update(workers)

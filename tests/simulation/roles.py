@@ -11,7 +11,7 @@ from samestep.core.entries import Machine, Run
 from samestep.core.errors import Exit
 from samestep.core.listing import Listing
 from samestep.core.messages.agents import ExitOrder, FromLeader, Heartbeat, ResultList, Vote
-from samestep.core.messages.following import Fetch
+from samestep.core.messages.following import Fetch, Piece
 from samestep.core.messages.peers import Chunk
 from samestep.core.messages.saving import Saved
 from samestep.core.reduce.arithmetic import checksum
@@ -151,6 +151,8 @@ class Agent(Process):
         self._note_vote()
         if isinstance(message, Fetch) and message.step is not None:
             self.job.referee.following(self.member.context.local_workers.present)
+        if isinstance(message, Piece):
+            self.job.referee.supplied(self, machine, message)
         self.world.events["state for a follower"] += isinstance(message, Fetch) and not message.step
         self.world.events["uneven counts"] += bool(self.member.context.directive.counts)
         routing = self.member.context.directive.routing

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from samestep.core.entries import Policy, StateSource
 from samestep.core.errors import Exit
 from samestep.protocol.leader.membership.cover import Cover
+from samestep.protocol.leader.membership.entrants import Entrants
 from samestep.protocol.leader.membership.roster import Roster
 from samestep.protocol.leader.steps.lateness import Lateness
 
@@ -33,6 +34,12 @@ def begin(request):
 
     with with_pieces(is_shared=True) if request.param is ShardedJob else in_blocks():
         yield begin
+
+
+@pytest.fixture
+def newcomers_follow(monkeypatch):
+    """As they do if a copy of the state takes longer than a step."""
+    monkeypatch.setattr(Entrants, "is_quick", False)
 
 
 def comes_to(job, step):
@@ -111,6 +118,7 @@ def test_a_view_that_loses_a_machine_takes_every_spare_that_is_ready(begin, with
 
 
 @pytest.mark.parametrize("begin", [Job], indirect=True)
+@pytest.mark.usefixtures("newcomers_follow")
 def test_a_follower_can_match_the_passes_of_the_last_old_worker(begin):
     job = begin(first=2, machines=3, balance=True, compute_s=1)
     history, [new] = job.referee.history, add(job, 1)
@@ -126,6 +134,7 @@ def test_a_follower_can_match_the_passes_of_the_last_old_worker(begin):
 
 
 @pytest.mark.parametrize("begin", [Job], indirect=True)
+@pytest.mark.usefixtures("newcomers_follow")
 def test_a_replay_must_come_to_the_state_that_was_matched_without_a_follower(begin):
     job = begin(first=2, machines=3, balance=True, compute_s=1)
     add(job, 1)
@@ -160,6 +169,7 @@ def test_a_pool_that_has_taken_a_machine_in_needs_no_self_test(begin, has_grown)
 
 @pytest.mark.xfail(reason="followers-put-checkpoints-off", strict=True, raises=LookupError)
 @pytest.mark.parametrize("begin", [Job], indirect=True)
+@pytest.mark.usefixtures("newcomers_follow")
 def test_a_checkpoint_does_not_wait_for_a_follower_that_keeps_up(begin):
     job = begin(first=2, machines=3, balance=True, compute_s=0.5)
     history, [new] = job.referee.history, add(job, 1)

@@ -8,7 +8,7 @@ class Role(IntEnum):
 
     UNHEARD = 0  # It is behind, and has yet to say whether its workers have a state.
     STARTING = 1  # They have none, and have yet to call `join`.
-    READY = 2  # They wait in `join`, for the end of a step that recalls other machines.
+    READY = 2  # They wait in `join`, for the end of the step that runs.
     LOADING = 3  # The step awaits its vote, for which it may first have to get the state.
     FOLLOWING = 4  # It has no slot and no vote, and applies the committed results.
     VOTING = 5

@@ -105,6 +105,7 @@ class Directive(Record, frozen=True, tag=True):
     written: tuple[str, ...] = ()  # All that the ledger has. See `Commit`.
     past: Past = Past()  # For new workers.
     entering: dict[int, Role] = field(default_factory=dict)  # The members that are held back.
+    donors: dict[int, int] = field(default_factory=dict)  # By entrant, who copies it the state.
     may_save: bool = False  # A replay may have to write this step's checkpoint again.
     plan: SavePlan = SavePlan()  # For `save`.
     step_s: float = 0.0  # See `Go`.
@@ -381,6 +382,7 @@ class Following(Record, frozen=True):
     followed: bool = False  # It has followed, and has not had a vote committed since.
     caught_up: bool = False  # It follows, and all its workers wait for the results of its step.
     has_other_bits: bool = False  # A new worker has, for the committed slot that it repeated.
+    has_metrics: bool = False  # They go with its next vote, even if their workers are gone.
 
 
 class Process(Record, frozen=True):

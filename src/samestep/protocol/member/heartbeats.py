@@ -195,6 +195,7 @@ class Heartbeats:
                 self.followed,
                 context.caught_up,
                 any(x.has_other_bits and x.trust is Trust.DOUBTED for x in workers),
+                bool(local_workers.late_metrics),
             ),
         )
 

@@ -124,6 +124,7 @@ class Steps:
             if directive.save and context.gathering is None and context.place is not None:
                 context.gathering = self.checkpoints.save(view, context.step, transfer)
             transfer.advance(admit=directive.admit and not self._checks_pieces)
+            self.supplier.copy_for_entrants()
             if context.gathering is not None:
                 context.gathering.advance(context.local_workers)
         except MustHalt as halt:

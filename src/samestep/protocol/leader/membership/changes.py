@@ -52,7 +52,9 @@ class Changes:
             works_on = step_s > 0 and departures.works_on(term, step - self._told_at)
             if is_calm and self._heirs_are_ready and not works_on:
                 return self._departure()
-            if not departures.can_wait(term, step_s):
+            is_safe = works_on and is_calm and self._cover.covers_late
+            steps = departures.WORKING_STEPS if is_safe else departures.WAITING_STEPS
+            if not departures.can_wait(term, step_s, steps):
                 return self._departure()
         if self.resizing and (step == term.history.cursor or (self._grows_in_replay and not tests)):
             reason = f"resizing to {term.wanted_machines} machines"
@@ -114,12 +116,13 @@ class Changes:
 
     @property
     def _grows_in_replay(self) -> bool:
-        """Machines enter a sharded pool without holding it up, and its replay takes minutes."""
+        """A replay has no followers, so it takes in only those that would not hold it up."""
         term, view, policy = self._term, self._view, self._term.roster.policy
         is_plain = not (view.ahead or term.history.matching.owed)
         goes_on = policy.until is None and not term.stop_requested and self._cover.is_allowed
         grows = policy.pool and term.wanted_machines > len(view.machines)
-        return view.shards is not None and is_plain and goes_on and grows
+        is_quick = view.shards is not None or self._cover.entrants.is_quick
+        return is_quick and is_plain and goes_on and grows
 
     def _has_leavers(self, step: int) -> bool:
         term = self._term

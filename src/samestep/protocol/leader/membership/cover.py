@@ -4,6 +4,7 @@
     follows                     it is late, or behind at a roll call     in a new view
     follows                     it lacks workers, or must restore one    between two steps
     contributes again           it has caught up                         between two steps
+    contributes, as an entrant  its new workers wait in `join`           between two steps
     contributes, and is awaited the step needs every rank                in either way
 
 A step needs every rank if it ends the loop or saves a checkpoint that a pass could be lost behind.
@@ -22,13 +23,15 @@ In a sharded job only the machines that are `behind` follow, and none is let go.
 """
 
 from collections import Counter
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
+from itertools import chain
 
 from samestep.core.entries import Machine, Policy, Recover, StateSource, View
 from samestep.core.messages.agents import Heartbeat, Trust
 from samestep.core.roles import Role
 from samestep.protocol.history import History
 from samestep.protocol.layout import contributors
+from samestep.protocol.leader.membership.entrants import Entrants
 from samestep.protocol.leader.membership.laggards import Laggards
 from samestep.protocol.leader.membership.roles import Move, Roles
 from samestep.protocol.leader.membership.roster import Roster
@@ -63,6 +66,7 @@ class Cover:
         self.keep_from = self.all_keep_from = 0
         self.needs_parts = False  # See `Following`.
         self.lateness = Lateness(history)
+        self.entrants = Entrants(history, self.lateness)
         self._history, self._roster = history, roster
         self._needs_all_at: int | None = None
         self._recalls_at: int | None = None
@@ -87,16 +91,21 @@ class Cover:
         # A machine that gets a live state has missed a pass, so followers could not compare theirs.
         if needs_all or (view.needy and view.source is StateSource.LIVE and not view.shards):
             self.need_all(step)
+        is_new = self.entrants.open(step, view.machines)
         if view.shards:
             for agent in view.behind:
                 self.roles.cover(agent)
         elif self.is_on(step) and self.recalls(step):
             self._relieve(sorted(self._stateless))
         elif self.is_on(step):
-            self._relieve([*view.behind, *stay, *self._short_of_workers()])
-            if not set(view.behind) <= set(self.following):
+            working = self._entering(view.behind) | self._level(step, stay) if is_new else set()
+            late = view.behind, stay, self._short_of_workers()
+            self._relieve([each for each in chain(*late) if each not in working])
+            if not set(view.behind) <= {*self.following, *working}:
                 self.roles.recall(self.following)
                 self.need_all(step)
+        if not view.shards:
+            self._name_entrants(is_new=is_new)
         if any(
             x.follower.followed or x.machine.id in view.behind
             for x in self._heartbeats(self.contributors)
@@ -113,10 +122,14 @@ class Cover:
                 if role is Role.UNHEARD:
                     roles.move(agent, Move.STARTS)
                 return False
-            if agent in self.following and self.recalls(self._history.cursor):
+            waits = self.recalls(self._history.cursor) or self.entrants.is_quick
+            if agent in self.following and waits:
+                if role is Role.UNHEARD:
+                    roles.move(agent, Move.STARTS)
                 if role is not Role.READY:
                     roles.move(agent, Move.WAITS)
                 return False
+            self.entrants.pass_over()
         roles.let_go(agent)
         return not any(heartbeat.trust)
 
@@ -159,6 +172,7 @@ class Cover:
         self._needs_all_at = step
 
     def found_late(self, agents: Collection[int], step: int) -> None:
+        self.entrants.were_late([each for each in agents if self._fresh(each)])
         self._late_at |= dict.fromkeys(agents, step)
         if self._tried_at != step:
             self._tried_at, self._tries = step, Counter()
@@ -173,7 +187,9 @@ class Cover:
             self._needs_all_at = step if needs_all else self._needs_all_at
             return
         self._judge_guesses(step)
-        for agent in self.roles.having(Role.READY):
+        self.entrants.open(step, self._view.machines)
+        ready = self.roles.having(Role.READY)
+        for agent in ready:
             self.roles.let_go(agent)
         before, awaited = self.following, not self._keep_results(step, result_bytes)
         if needs_all or awaited or not self._laggards.awaited.keys().isdisjoint(before):
@@ -182,10 +198,12 @@ class Cover:
             self._recalls_at = step
             self.roles.recall(set(before) - self._stateless)
         elif self.is_on(step):
-            self.roles.recall(each for each in before if self._caught_up(each, step))
-            self._relieve(self._short_of_workers())
+            entering = self._entering(ready)
+            self.roles.recall(x for x in before if x in entering or self._caught_up(x, step))
+            self._relieve([each for each in self._short_of_workers() if each not in entering])
         else:
             self.roles.recall(before)
+        self._name_entrants(is_new=True)
         if set(before) - set(self.following):
             self._check_until = step + 1
         if before != self.following:
@@ -199,6 +217,12 @@ class Cover:
     def owes_passes(self) -> bool:
         """Whether a machine may have yet to run passes that others have run."""
         return not self._stateless.issuperset(self.following)
+
+    @property
+    def owing_metrics(self) -> tuple[int, ...]:
+        heard = map(self._roster.heartbeats.get, self.following)
+        is_owed = self.owes_passes or any(each and each.follower.has_metrics for each in heard)
+        return self.following if is_owed else ()
 
     def has_held_up(self, date: float, *, due: bool) -> bool:
         """Whether a checkpoint or a resize that is `due` has waited a deadline for owed passes."""
@@ -232,7 +256,12 @@ class Cover:
         short = self.following or any(
             x.activity.starting for x in self._heartbeats(self._view.machines)
         )
-        return 1 + bool(short) + (step <= self._unusual_until)
+        return 1 + bool(short) + (step <= self._unusual_until and not self.entrants.ids)
+
+    def without_state(self) -> list[int]:
+        """The entrants that have yet to get it."""
+        heard = (self._fresh(agent) for agent in sorted(self.entrants.ids))
+        return [each.machine.id for each in heard if each and not any(each.trust)]
 
     def may_lose(self, agents: Collection[int]) -> bool:
         """Whether the others can take these machines' slots."""
@@ -285,6 +314,36 @@ class Cover:
     @property
     def _stateless(self) -> set[int]:
         return self.roles.having(Role.STARTING, Role.READY)
+
+    def _joining(self, agents: Iterable[int]) -> set[int]:
+        """Those whose workers all wait in `join`, and will not be started again for their ranks."""
+        first, heard = self._view.machines[0], map(self._roster.heartbeats.get, agents)
+        return {
+            x.machine.id
+            for x in heard
+            if x and x.activity.joining and not (any(x.trust) or x.trouble or x.loop.rewind)
+            if x.loop.began_first == (x.machine == first)
+        }
+
+    def _entering(self, agents: Iterable[int]) -> set[int]:
+        joining = self._joining(agents).difference(self._roster.notices)
+        return joining if self.entrants.is_quick and self.may_lose(joining) else set()
+
+    def _level(self, step: int, stay: Collection[int]) -> set[int]:
+        """The last step's entrants. They are behind only since they are not trusted yet."""
+        heard = map(self._roster.heartbeats.get, set(self._view.behind).difference(stay))
+        proven = (x for x in heard if x and set(x.trust) == {Trust.UPDATE_UNTESTED})
+        return {each.machine.id for each in proven if each.step == step}
+
+    def _name_entrants(self, *, is_new: bool) -> None:
+        """Whatever has made a machine with no state a contributor, a donor copies it at once."""
+        awaited = set(self._view.behind).difference(self.following, self._known_from)
+        if new := self._joining(awaited):
+            for agent in new & self.roles.having(Role.UNHEARD, Role.STARTING):
+                self.roles.let_go(agent)
+            heard = self._heartbeats(self.contributors)
+            entrants = [each.machine for each in heard if each.machine.id in new]
+            self.entrants.take(entrants, heard, is_new=is_new)
 
     def _relieve(self, agents: Sequence[int]) -> None:
         for agent in agents:

@@ -49,6 +49,9 @@ class CoverReview:
         agents = [machine.id for machine in cover.contributors]
         if len(agents) < 2 or not cover.is_on(step) or cover.recalls(step) or self._left:
             return None
+        is_due = cover.entrants.are_overdue(now - self._opened_at)
+        if is_due and (late := cover.without_state()) and (end := self._cover_for(late)):
+            return end
         work = cover.work(step) + _CHECKPOINT_STEPS * (term.checkpoint_schedule.step is not None)
         work += extra_work(term)
         if not (overdue_s := lateness.overdue_s(now - self._opened_at, work=work)):
@@ -57,17 +60,22 @@ class CoverReview:
             answers, asked_s = self._since(self._poll[0]), now - self._poll[1]
             if len(answers) < len(agents) and asked_s < lateness.answer_s:
                 return None
-            late = lateness.late(agents, answers, step, overdue_s)
-            is_vain = cover.has_tried(late) or any(map(cover.is_awaited, late))
-            if late and cover.may_lose(late) and not is_vain:
-                cover.found_late(late, step)
-                addresses = ", ".join(term.members[agent].address for agent in late[:3])
-                return EndOfView(f"the others cover for {addresses}", planned=True, late=(*late,))
+            if end := self._cover_for(lateness.late(agents, answers, step, overdue_s)):
+                return end
             if asked_s < (now - self._opened_at) / _POLLS:
                 return None
         term.tell_all(replace(term.directive, inquire=True))
         self._poll = term.directive.serial, now
         return None
+
+    def _cover_for(self, late: list[int]) -> EndOfView | None:
+        term, cover = self._term, self._cover
+        is_vain = cover.has_tried(late) or any(map(cover.is_awaited, late))
+        if not late or is_vain or not cover.may_lose(late):
+            return None
+        cover.found_late(late, term.directive.step)
+        addresses = ", ".join(term.members[agent].address for agent in late[:3])
+        return EndOfView(f"the others cover for {addresses}", planned=True, late=(*late,))
 
     @property
     def _saves(self) -> bool:

@@ -31,7 +31,8 @@ from samestep.protocol.leader.term import Term
 
 _HAND_OVER_STEPS = 0.25  # What a machine needs after the commit, for its pass and its pieces.
 _PASS_STEPS = 0.1
-_WAITING_STEPS = 2  # With notice for so many more steps, it waits for a better moment.
+WAITING_STEPS = 2  # With notice for so many more steps, it waits for a better moment.
+WORKING_STEPS = 1.25  # So many will do for one that works on, if others could cover for it.
 _FURTHER_STEPS = 3  # So `drain` returns soon, however long a notice it was given.
 
 
@@ -90,9 +91,9 @@ def needs_one_checkpoint(term: Term, step: int) -> bool:
     return before is not None and step != history.limit and step - 1 in history.retention.kept
 
 
-def can_wait(term: Term, step_s: float) -> bool:
-    """Call between two steps."""
-    return _notice_s(term) > _WAITING_STEPS * step_s + _hand_over_s(term, step_s)
+def can_wait(term: Term, step_s: float, steps: float) -> bool:
+    """Call between two steps. It asks whether the leavers would see so many more end."""
+    return _notice_s(term) > steps * step_s + _hand_over_s(term, step_s)
 
 
 def works_on(term: Term, further_steps: int) -> bool:

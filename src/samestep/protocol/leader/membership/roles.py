@@ -14,7 +14,7 @@ from samestep.protocol.layout import contributors, possible_holders
 
 class Move(Enum):
     STARTS = auto()  # It has said that it has no state, and that not all have called `join`.
-    WAITS = auto()  # All have, but during a recall.
+    WAITS = auto()  # All have, and it is to get the state of the next step.
     LET_GO = auto()  # It may take a state, if it lacks one.
     COVERED = auto()  # The others take its slots, and the step does not await its vote.
     RECALLED = auto()  # The step awaits its vote again.

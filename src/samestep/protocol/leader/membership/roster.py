@@ -211,7 +211,8 @@ class Roster:
             return wanted < len(members)
         unusable = self._unusable(members) | self._avoided | self.notices.keys()
         available = len(self.heartbeats.keys() - unusable)
-        elastic = (self.policy.min_machines is not None or self.may_shrink) and self._quiet
+        elastic = self.policy.min_machines is not None or self.may_shrink
+        elastic &= self._quiet or self.policy.pool  # A pool's spares start as soon as they come.
         return available >= wanted or (elastic and available > len(members))
 
     def choose_machines(
@@ -235,14 +236,14 @@ class Roster:
             if not isinstance(without, str) and not self._leaving:
                 return without
         if avoided := self._avoided:
-            without = self._fill(members, wanted, resize, left_out | avoided)
+            without = self._fill(members, wanted, resize, left_out | avoided, early=invites)
             if not isinstance(without, str):
                 return without
         if self._leaving:
             without = self._fill(members, wanted, resize, left_out | self._leaving)
             if not isinstance(without, str) and len(without) >= len(members):
                 return without
-        return self._fill(members, wanted, resize, left_out)
+        return self._fill(members, wanted, resize, left_out, early=invites)
 
     def within_reach(self, machines: Sequence[Machine]) -> dict[int, Heartbeat]:
         """The heartbeats `as_seated`, less what spares with a bad link to these machines hold."""
@@ -348,8 +349,15 @@ class Roster:
         )
 
     def _fill(
-        self, members: Sequence[Machine], wanted: int, resize: bool, left_out: set[int]
+        self,
+        members: Sequence[Machine],
+        wanted: int,
+        resize: bool,
+        left_out: set[int],
+        *,
+        early: bool = False,
     ) -> tuple[Machine, ...] | str:
+        """If it is `early`, the answer is not final, and so need not wait for more to come."""
         staying = {each.id for each in members if self._lives(each)} - left_out
         spares = [each for each in self.spares(members) if each.id not in left_out]
         goal = len(members) if staying and not resize else wanted
@@ -368,7 +376,8 @@ class Roster:
         places = seating.seat(places, others, max(goal - len(members), 0), self._is_sound)
         least = self.policy.min_machines or (1 if self.may_shrink and staying else wanted)
         floor = min(wanted, least, enough)
-        if len(places) < floor or (len(places) < goal and not staying and not self._are_all_back):
+        is_all = early or bool(staying) or self._are_all_back
+        if len(places) < floor or (len(places) < goal and not is_all):
             sizes = spell({each.workers for each in vacant if each not in heirs})
             why = f", with --workers {sizes} so that no bit changes" if others and sizes else ""
             why += f" (--min-machines {goal} allows other sizes)" * bool(why and not staying)

@@ -149,6 +149,8 @@ class RollCall:
         self._keeper_wait.review(machines if isinstance(machines, str) else "")
         if isinstance(machines, str):
             self._require_room(wanted)
+            if roster.policy.pool and self._members:  # Those that have come start meanwhile.
+                self._term.prepare_next_view(resize=False)
             return self._wait_for_machines(machines)
         # The machines with checkpoints may be back in a moment, as after a reboot of them all.
         # An empty folder at a holder's old address proves nothing, since its disk may have moved.

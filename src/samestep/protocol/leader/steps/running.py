@@ -199,8 +199,7 @@ class Running:
             self._tally.checked &= not self._cover.owes_passes
             testing = term.directive.step == self._self_test_step and not term.stop_requested
             testing = testing and proofs.restart_is_harmless(term.history, self._tally, slots)
-            late = self._cover.following if self._cover.owes_passes else ()
-            term.delivery.voted(self._tally, late)
+            term.delivery.voted(self._tally, self._cover.owing_metrics)
             closed = close_step(
                 term,
                 self._view,
@@ -354,6 +353,10 @@ class Running:
         self._opened_serial, self._opened_at = term.directive.serial + 1, term.port.now()
         self._marks = not self._view.shards and survivor.has_unmarked(term, self._cover.following)
         self._counts = entering.counts(term, self._cover, self._view, step)
+        if self._cover.entrants.shares:
+            slots = recorded.slots if (recorded := term.recorded(step)) else term.history.slots
+            sides = term.routing_choice.sides
+            self._counts = self._cover.entrants.counts(slots, term.pace.counts, sides)
         self._review, self._witness = CoverReview(term, self._cover), None
         if self._cover.must_prove(step) if term.balances else self._untested:
             working = [
@@ -461,6 +464,7 @@ class Running:
             written=history.written,
             reading=history.reading,
             entering=cover.roles.entering,
+            donors=cover.entrants.donors,
             voids=history.audits.voids,
             audit=self._audits.order(step, is_busy=is_busy) if action is Action.RUN else None,
             may_save=policy.keeps(step)

@@ -143,6 +143,10 @@ class Fetcher:
     def _supplier(self, step: int | None) -> Machine | None:
         able = [each for each in self._suppliers() if each.id not in self._lacking[step]]
         view, directive = self._context.view, self._context.directive
+        if view and step is None and not self._misses:
+            named = directive.donors.get(self._context.me.id)
+            if donor := next((each for each in view.machines if each.id == named), None):
+                return donor
         if view and step is not None and step < directive.all_keep_from and not self._misses:
             keeper = keeper_of(step, contributors(view, directive.following))
             able = [keeper] if keeper in able else able

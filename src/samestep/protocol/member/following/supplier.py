@@ -5,6 +5,9 @@ take turns to keep the older ones.
 
 A follower that asks for the state while an earlier one is still getting it is sent to the last of
 those. So they form a chain, which costs this machine one snapshot and one copy on its link.
+
+A follower compares its pass with its supplier's. So a machine whose workers are all new, and have
+missed that pass, supplies nothing of their first step.
 """
 
 import json
@@ -46,6 +49,7 @@ class Supplier:
         self.expected: set[int] = set()  # The agents that are going to ask for the state.
         self._chain: list[Machine] = []  # Those that share the last snapshot, in order,
         self._chain_step = 0  # and its step.
+        self._copies_at: int | None = None  # The last step that it has copied for an entrant.
 
     @property
     def gives_soon(self) -> bool:
@@ -60,7 +64,7 @@ class Supplier:
         """Followers ask again in each view. A job that has gone back makes its results again."""
         self._askers.clear()
         self.expected.clear()
-        self._chain = []
+        self._chain, self._copies_at = [], None
         step = self._context.step if self._context.place is not None else 0
         self._kept = {at: results for at, results in self._kept.items() if at < step}
         self._recent = deque(at for at in self._recent if at < step)
@@ -69,11 +73,13 @@ class Supplier:
         """Call when this machine applies a committed step."""
         if self._chain and self._chain[0].id not in self._context.directive.following:
             self._chain = []  # No newcomer may begin before a step that has recalled followers.
-        of_pass = Findings(names=voted.names, layers=voted.layers)
-        self._kept[step] = Parcel(self._context.me.id, step, parcels.set_aside(results), of_pass)
-        for machine in self._askers.pop(step, ()):
-            self._send_results(step, machine)
         context, directive = self._context, self._context.directive
+        workers = context.local_workers.present
+        if not (context.attempt and all(x.since == step and not x.trusted for x in workers)):
+            of_pass = Findings(names=voted.names, layers=voted.layers)
+            self._kept[step] = Parcel(context.me.id, step, parcels.set_aside(results), of_pass)
+        for machine in self._askers.pop(step, ()):
+            self._answer(step, machine)
         voters = context.attempt.layout.view.machines if context.attempt else ()
         if not voters or keeper_of(step, voters) != context.me:
             self._recent.append(step)
@@ -86,16 +92,22 @@ class Supplier:
         context, step = self._context, fetch.step
         if step is None:
             self._serve_state(fetch.sender)
-        elif step in self._kept:
-            self._send_results(step, fetch.sender)
-        elif step < context.step:
-            self._port.network.to_peer(fetch.sender, Gone(context.me.id, step))
+        elif step in self._kept or step < context.step:
+            self._answer(step, fetch.sender)
         else:
             self._askers[step][fetch.sender] = None
 
+    def copy_for_entrants(self) -> None:
+        """Call before the workers begin a step, since they hear no request while they compute."""
+        context, directive = self._context, self._context.directive
+        if self._copies_at != context.step and context.me.id in directive.donors.values():
+            self._copies_at = context.step
+            self._ask_for_state()
+
     def donated(self, donation: Donation, state: Bytes) -> None:
-        if askers := sorted(self._askers.pop(None, ()), key=lambda machine: machine.id):
-            self._chain, self._chain_step = [], donation.step
+        askers, step = sorted(self._askers.pop(None, ()), key=lambda x: x.id), donation.step
+        if askers or (step == self._copies_at and not self._is_offered(step)):
+            self._chain, self._chain_step = [], step
             self._context.swarm.offer(label_of_state(self._chain_step), state, donation.sizes)
         for machine in askers:
             self._add_to_chain(machine)
@@ -103,10 +115,13 @@ class Supplier:
     def tick(self, *, fetching: int | None) -> None:
         """Frees the states that no follower is getting. This machine may be `fetching` one."""
         swarm, policy = self._context.swarm, self._context.policy
+        is_awaited = self._copies_at == self._context.step and not self._chain
+        awaited = self._copies_at if is_awaited else None
 
         def is_done(label: Label) -> bool:
             wait_s = policy.machine_timeout_s if swarm.is_in_demand(label) else policy.heartbeat_s
-            return label.kind == _KIND and label.step != fetching and swarm.quiet_s(label) > wait_s
+            is_free = label.kind == _KIND and label.step not in (fetching, awaited)
+            return is_free and swarm.quiet_s(label) > wait_s
 
         swarm.drop_if(is_done)
 
@@ -116,9 +131,15 @@ class Supplier:
         is_moving = context.swarm.is_in_demand(label_of_state(step))
         if chain and machine not in chain and can_catch_up and is_moving:
             self._add_to_chain(machine)
+        elif step == context.step == self._copies_at and self._is_offered(step):
+            self._chain = []
+            self._add_to_chain(machine)
         else:
             self._askers[None][machine] = None
             self._ask_for_state()
+
+    def _is_offered(self, step: int) -> bool:
+        return label_of_state(step) in self._context.swarm.of_kind(_KIND)
 
     def _add_to_chain(self, machine: Machine) -> None:
         context = self._context
@@ -138,9 +159,11 @@ class Supplier:
                 trusted[-1].local_rank, Donate(step, past.common, past.compared)
             )
 
-    def _send_results(self, step: int, machine: Machine) -> None:
-        kept = self._kept[step]
-        parcels.send(self._port, kept._replace(items=with_key_list(kept.items)), machine)
+    def _answer(self, step: int, machine: Machine) -> None:
+        if kept := self._kept.get(step):
+            parcels.send(self._port, kept._replace(items=with_key_list(kept.items)), machine)
+        else:
+            self._port.network.to_peer(machine, Gone(self._context.me.id, step))
 
 
 def names_in(result: Item) -> Collection[Name]:

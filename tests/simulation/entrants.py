@@ -1,0 +1,28 @@
+"""Jobs with `balance` whose newcomers have slots at once, however short a step is."""
+
+from unittest.mock import patch
+
+from samestep.protocol.leader.membership.entrants import Entrants
+from samestep.protocol.member.following.supplier import Supplier
+
+from . import donors, job
+
+
+def simulate(world):
+    """The leader's guess at an entry's time may be as wrong as it likes."""
+    share = world.random.choice([0.0, 0.5, 1.0])
+    with patch.object(Entrants, "is_quick", True), patch.object(Entrants, "_share", share):
+        if world.random.random() < 0.25:
+            donors.simulate(world)
+        else:
+            job.simulate(world, balance=True, has_callback=world.random.random() < 0.2)
+
+
+BUGS = {
+    "an entrant supplies the step whose pass it missed": (
+        Supplier.keep,
+        "x.since == step",
+        "False",
+    ),
+    "an entrant's spare slots go to nobody": (Entrants.counts, "- sum(counts))", "- sum(usual))"),
+}
