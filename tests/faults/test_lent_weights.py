@@ -2,6 +2,7 @@
 
 import hashlib
 import re
+import signal
 import time
 from itertools import product
 from pathlib import Path
@@ -148,6 +149,19 @@ def test_a_checkpoint_that_races_an_update_is_whole(make, tmp_path, balance, shi
     assert step in job.whole_checkpoints()
 
 
+def test_a_save_for_a_notice_has_no_weights_that_the_step_function_had_moved(make, tmp_path):
+    job = make(Lending, machines=2, program={"shifts": True}, checkpoint_dir=tmp_path / "shared")
+    slow = job.hold("computing", 3, 0)
+    job.until(lambda: len(job.passed("computed", 3, 1)) == 3, "rank 1 to wait for the norm")
+    job.signal(signal.SIGTERM, *job.agents)
+    job.until(lambda: any(tmp_path.glob("shared/**/blocks/*.3.*")), "the save to begin")
+    time.sleep(2)  # In which rank 1 could give its share.
+    slow.release()
+    job.until(lambda: not job.agents, "the agents to leave")
+    job.close()
+    assert 3 in job.whole_checkpoints()
+
+
 def test_a_donor_lends_at_step_0_too(make):
     job = make(Lending, machines=3)
     other, lost = job.trap("computing", 0, 0), job.hold("computing", 0, 2)
@@ -155,4 +169,4 @@ def test_a_donor_lends_at_step_0_too(make):
     job.kill(lost.pid)
     other.release()
     job.require_model()
-    assert job.passed("lending", 0)
+    assert job.passed("naming", 0)  # The new worker's agent may still have all the blocks.

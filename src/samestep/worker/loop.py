@@ -399,12 +399,13 @@ class Loop:
             run.is_by_step = self.is_by_step
             if self.is_by_step and not self._sharded:  # A sharded donor's run is dropped.
                 session.shifts.begin_body(self._state.values, lambda: session.snapshot(step.number))
-            if go.assignment.duty and not self_check.handed_over:
-                self._repeat(body, run, go.assignment.duty.repeated)
-            value = self._run_body(body, step, run)
-            work = run.work if 0 in run.held.slots else None
-            if go.assignment.proof is not None and work is None:
-                work = self._stand_in(body, run, go.assignment.proof)
+            with session.holding_shares():
+                if go.assignment.duty and not self_check.handed_over:
+                    self._repeat(body, run, go.assignment.duty.repeated)
+                value = self._run_body(body, step, run)
+                work = run.work if 0 in run.held.slots else None
+                if go.assignment.proof is not None and work is None:
+                    work = self._stand_in(body, run, go.assignment.proof)
         now = None
         is_asked = go.save or go.check or session.digests_step == step.number
         if thorough or is_asked or self_check.due(step.number, go.step_s):

@@ -8,8 +8,8 @@ import os
 import threading
 import time
 from collections import deque
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from functools import cache
 from typing import Any, NoReturn, cast
 
@@ -98,6 +98,7 @@ class Session:
         self._channel = Channel(descriptor, Envelope[ToWorker])
         self._lender = ArrayLender(writable=False)
         self._lending = Lending()
+        self._held_shares: list[GiveShare] | None = None  # See `holding_shares`.
         self._deferred: deque[tuple[ToWorker, Bytes | None]] = deque()
 
     def queue(self, message: FromWorker, data: Bytes | None = None) -> None:
@@ -151,7 +152,7 @@ class Session:
                 self.deliver(message)
             else:
                 if self.serve_piece:
-                    self._note_sharded(message)
+                    self._end_loans_if_due(message)
                 self.waited_s += time.perf_counter() - began
                 return message, data
 
@@ -183,8 +184,17 @@ class Session:
         with self._lending.lend(blocks, is_donation=isinstance(answer, Donation)) as theirs:
             self._channel.queue(self._lender.wrap(message, None)[0], theirs)
 
-    def _note_sharded(self, message: ToWorker) -> None:
-        self.snapshots.expect(0)  # The gradients need the room of step 0's.
+    @contextmanager
+    def holding_shares(self) -> Iterator[None]:
+        """A sharded job may begin a save in mid-step, while the step function has moved weights."""
+        self._held_shares = held = list[GiveShare]()
+        try:
+            yield
+        finally:
+            self._held_shares = None
+            self._deferred.extendleft((request, None) for request in reversed(held))
+
+    def _end_loans_if_due(self, message: ToWorker) -> None:
         finishes = isinstance(message, Go) and message.assignment.action is Action.FINISH
         if finishes:  # The code after the loop may do anything to the state.
             self._lending.await_donations()
@@ -231,7 +241,7 @@ class Session:
 
     @property
     def owes_state(self) -> bool:
-        return any(isinstance(message, Give) for message, _ in self._deferred)
+        return any(isinstance(x, Give) and not isinstance(x, GiveShare) for x, _ in self._deferred)
 
     def has_result(self) -> bool:
         return self.has_next(Result)
@@ -318,6 +328,8 @@ class Session:
                 self._donate(request)
             case GiveDigests(step):
                 self.digests_step = step
+            case GiveShare() if self.serve_piece and self._held_shares is not None:
+                self._held_shares.append(request)
             case GiveShare(step, share):
                 self.donated_step = step
                 if self.serve_piece:
@@ -357,7 +369,10 @@ class Session:
             self._exit_order = envelope.message
             self.note_ending(on=True)
             _obey_exit_order(envelope.message)
-        return envelope.message, self._lender.unwrap(envelope, self._channel.descriptors)
+        data = self._lender.unwrap(envelope, self._channel.descriptors)
+        if self.serve_piece:
+            self.snapshots.expect(0)  # The gradients need the room of the one that `join` made.
+        return envelope.message, data
 
 
 @cache
