@@ -42,7 +42,8 @@ def stamp_worker():
     run = "samestep.worker.body.run.BodyRun"
     span("body", "samestep.worker.loop.Loop._run_body")
     span("go", "samestep.worker.loop.Loop._wait_for_go")
-    span("room", f"{run}.wait_for_room")
+    is_old = hasattr(resolve_name(run), "wait_for_room")  # Up to 0.6.0.
+    span("room", f"{run}.{'wait_for_room' if is_old else '_await_room'}")
     span("claim", f"{run}._claim")
     span("result", f"{run}.wait_for")
     span("finish", f"{run}.finish", lambda run, *_: len(run.held.slots))
