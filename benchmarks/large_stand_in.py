@@ -28,7 +28,10 @@ from large import JOB, memory_of
 from options import parser, positive
 from slow_links import HUB, Network, inside
 
-MILLIONS, SLOTS, SLOT_S, MBIT, GIB = 1600, 9, 3.5, 2400, 15.68  # The target's.
+MILLIONS, SLOTS, SLOT_S, MBIT = 1600, 9, 3.5, 2400  # The target's.
+# Each of 8 machines owns and holds more than each of 32, so this leaves the same room for gradients
+# as the target's 15.68: that of four slots at once. With 15.68 it is two, as on 15 machines.
+GIB = 18
 EVENT_S, TIMEOUT_S = 20, 10
 SAMPLE_S = 0.25
 COORDINATORS = [f"{HUB}:{port}" for port in (7000, 7001, 7002)]
