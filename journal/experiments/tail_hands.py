@@ -67,5 +67,6 @@ for count in (1, 2, 4) * 3:
     for kind, rate in ("coded", 0), ("whole", math.inf):
         made, found[f"trial, {kind}"] = agent.give(holder, updates(Writing.NOWHERE, rate))
         found["update"] = agent.give(holder, updates(Writing.IN_PLACE, rate))[1]
-        found[f"apply, {kind}"] = agent.give(holder, zip(map(NewWeights, PIECES), made))[1]
+        orders = [(NewWeights(piece), made[piece]) for piece in PIECES]
+        found[f"apply, {kind}"] = agent.give(holder, orders)[1]
     print(count, *(f"{x} {a:.1f} ({b:.1f}, {c:.0f})" for x, (a, b, c) in found.items()), sep=" | ")
