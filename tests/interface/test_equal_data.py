@@ -153,6 +153,16 @@ def test_a_copy_can_be_a_donor_and_is_saved_like_any_other(shell):
     assert all(f"[rank {rank}] {WHOLE}" in done.out for rank in range(4))
 
 
+@pytest.mark.parametrize(("late", "passes"), [("", 2), ("if (n, me()) == (5, 1): rows[0] = -1", 3)])
+def test_a_loss_does_not_begin_a_replay_again_unless_the_rank_is_to_be_a_keeper(
+    shell, late, passes
+):
+    second = "if (n, me()) == (5, 1) and os.path.exists('died'): die_once('again')"
+    program(shell, f"{late}\n{dies(0, 10)}\n{second}", after="print(rows[0], count)")
+    assert f"[rank 1] {-bool(late)} {sum(range(STEPS))}" in run(shell, workers=3).out
+    assert (shell.folder / "passes").read_text().splitlines().count("0 3") == passes
+
+
 def test_a_worker_that_cannot_take_the_data_sends_the_job_back(shell):
     """The donor writes the shared list with `own`, which it does not give."""
     before = "own = late = None"

@@ -43,6 +43,11 @@ BUGS = {
     ),
     "a copy is not compared": (donors.doubt, wrappers.gives("")),
     "a lone donor is believed": (donors.at_hand, "or has_witness", "or True"),
+    "a replay forgets the last commit": (
+        donors.found_in,
+        "tally.step >= history.cursor or",
+        "True or",
+    ),
 }
 
 
@@ -72,6 +77,8 @@ class CountingWorker(Worker):
             self.count = int((own or next(iter(saved.values())))[0])
             self.has_mark = bool(own) and own[1] == b"True"
             self.world.events["count from a donor"] += b"donor" in saved
+            is_replay = self.count < self.job.referee.history.cursor - 1
+            self.world.events["copy in a replay"] += b"donor" in saved and is_replay
 
     def blob(self, who):
         return np.frombuffer(

@@ -531,6 +531,13 @@ class Matched(Record, frozen=True, tag=15):
     state: StateCheck | None = None  # That state, unless another entry has it.
 
 
+class Alike(Record, frozen=True, tag=27):
+    """What the ranks have in common from this replayed step on, which no `Commit` can say."""
+
+    step: int
+    common: Common
+
+
 class Compared(Record, frozen=True, tag=20):
     """The state on entering `step`, by which a replay from the checkpoint before it is checked."""
 
@@ -642,6 +649,7 @@ Entry = (
     | Stop
     | Matched
     | Compared
+    | Alike
     | Finding
     | Tie
     | Doubt

@@ -13,6 +13,7 @@ from msgspec.structs import astuple
 from samestep.core import next_views
 from samestep.core.entries import (
     MAX_METRICS,
+    Alike,
     Break,
     Checkpoint,
     Commit,
@@ -422,6 +423,8 @@ class History:
             case Compared():
                 self.compared_at = entry.step
                 self._note_state(entry.step, entry.state)
+            case Alike():
+                self.checks.note_common(entry.step, entry.common, is_replay=True)
             case Matched():
                 self.marked = {entry.step: entry.state} if entry.state else self.marked
                 self.matching.note_match(entry.step)

@@ -34,6 +34,7 @@ class StateChecks:
         self.keepers: dict[str, Keepers] = {}  # As of the last check.
         self.foreseen: dict[str, range] = {}  # The ranks that may be keepers before the next.
         self.common, self.common_at = Common(), 0  # What ranks last had alike, and at which step.
+        self.newest, self._new_from = Common(), 0  # The same of new steps, and the first of them.
         self.has_copies = False  # Whether a view has relied on that since all ranks last voted.
         self.unsaved: list[str] = []  # They lack the rest, as they lacked all up to version 0.4.
         self.bare = 0  # The last step at which a search had yet to find any of that,
@@ -68,15 +69,17 @@ class StateChecks:
         self.foreseen = {x: range(y.start, min(y.stop, new)) for x, y in self.foreseen.items()}
 
     def note_view(self, before: View | None, after: View, cursor: int) -> None:
-        """No replayed step is recorded, so nothing says what ranks have alike during a replay."""
+        """Restored ranks are not known to have anything alike until they have voted."""
         if before is None or after.source is not StateSource.LIVE or after.world_size < 2:
-            self.common, self.common_at, self.has_copies = Common(), cursor, False
+            self.common, self.common_at, self.has_copies = Common(), after.start, False
+            self._new_from = cursor
         elif self.common.names and (after.restores or after.machines != before.machines):
             self.has_copies = True
 
-    def note_common(self, step: int, common: Common) -> None:
-        if step >= self.common_at:
+    def note_common(self, step: int, common: Common, *, is_replay: bool = False) -> None:
+        if step >= self.common_at and (is_replay or step >= self._new_from):
             self.common, self.common_at = common, step
+            self.newest = self.newest if is_replay else common
             self.has_copies &= common.is_partial
 
     def note_fork(self, carried: tuple[str, ...]) -> None:

@@ -7,8 +7,11 @@ See journal/donors.md.
 
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from samestep.core.carried import listed
-from samestep.core.entries import Common, Policy, Recover
+from samestep.core.common import span
+from samestep.core.entries import Alike, Common, Policy, Recover
 from samestep.core.messages.agents import Heartbeat
 from samestep.protocol.history import History
 from samestep.protocol.layout import seats_of
@@ -38,9 +41,29 @@ def names_to_give(history: History, policy: Policy) -> tuple[str, ...]:
 
 
 def found_in(tally: Tally, history: History) -> Common:
-    """What a step's votes show."""
+    """What a step's votes show. In a replay, a rank that is to become a keeper is one already."""
     size = history.view.world_size if history.view else 0
-    return tally.showing.common(history.checks.common, size) if tally.showing else Common()
+    checks = history.checks
+    found = tally.showing.common(checks.common, size) if tally.showing else Common()
+    if tally.step >= history.cursor or not found.names:
+        return found
+    apart = [each.apart for each in (found, checks.newest) if each.apart]
+    return (
+        replace(found, apart=span(*apart) if apart else None) if checks.newest.names else Common()
+    )
+
+
+def news_of_replay(tally: Tally, history: History, policy: Policy) -> Alike | None:
+    """The entry without which a replayed step may not pass. So a new leader knows as much."""
+    checks, ahead = history.checks, history.view.ahead if history.view else 0
+    if (
+        policy.replay_from is not None
+        or not max(checks.common_at, ahead) <= tally.step < history.cursor
+    ):
+        return None
+    found = found_in(tally, history)
+    is_news = found != checks.common or (checks.has_copies and not found.is_partial)
+    return Alike(tally.step, found) if is_news else None
 
 
 def doubt(tally: Tally, history: History, policy: Policy) -> str:

@@ -14,7 +14,7 @@ from samestep.protocol.history import History
 from samestep.protocol.layout import among_contributors
 from samestep.protocol.leader.integrity import audits, odd_states, proofs, solos, suspects
 from samestep.protocol.leader.membership import departures
-from samestep.protocol.leader.recovery import carried, shards, survivor
+from samestep.protocol.leader.recovery import carried, donors, shards, survivor
 from samestep.protocol.leader.recovery.roll_call import EndOfView
 from samestep.protocol.leader.steps.commits import (
     make_commit,
@@ -62,6 +62,8 @@ def close_step(
     is_owed = step - 1 in history.matching.owed and term.recorded_state(step) is not None
     if is_owed and tally.checked and history.is_matched(step, tally.admitted_at.values()):
         return Matched(step)
+    if alike := donors.news_of_replay(tally, history, policy):
+        return alike
     if settles(term, step) and (checkpoint := term.checkpoint_schedule.confirm()):
         return checkpoint
     if stopping.is_brief and not (tally.checked and departures.needs_one_checkpoint(term, step)):
