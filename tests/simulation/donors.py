@@ -90,6 +90,8 @@ class CountingWorker(Worker):
         if (self._rank, self.step) == self.job.mark:
             self.has_mark = True
             self.job.strike_near_mark(self)
+        if self._rank and 2 < self.count < self.job.referee.history.cursor - 1:
+            self.job.strike_in_replay(self)
         super()._end_pass(fresh)
 
     def _say(self, message, array=None):
@@ -132,7 +134,7 @@ class Counts(Carried):
 
 
 class CountingJob(job.Job):
-    AGENT, _has_struck = CountingAgent, False
+    AGENT, _has_struck, _has_struck_replay = CountingAgent, False, False
 
     def __init__(self, world, **layout):
         super().__init__(world, **layout)
@@ -155,6 +157,12 @@ class CountingJob(job.Job):
             self.world.after(
                 random.choice([0, 1]) * random.uniform(0, 0.1 + 4 * self.compute_s), strike
             )
+
+    def strike_in_replay(self, worker):
+        """Once, and most often in the pass that sets the mark again."""
+        if not self._has_struck_replay and (worker.has_mark or self.world.random.random() < 0.2):
+            self._has_struck_replay = True
+            self.world.after(0, lambda: worker.alive and worker.crash())
 
     def require_whole(self, worker, rank):
         passes, (marker, step) = self.referee.passes, self.mark

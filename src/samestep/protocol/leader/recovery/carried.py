@@ -105,6 +105,12 @@ def keepers(history: History, policy: Policy, common: Common) -> set[int]:
     return set[int]().union(*found, *foreseen)
 
 
+def has_keepers(history: History, policy: Policy) -> bool:
+    """Whether the loss of one worker may cost a replay from a checkpoint, which has its data."""
+    checks = history.checks
+    return bool(checks.keepers and not checks.unsaved) and policy.recover is Recover.LATEST
+
+
 def cost_of_keepers(history: History, names: Collection[str]) -> str:
     """What these names of `StateChecks.keepers` cost the user, and how to avoid it. Or nothing."""
     policy, checks = history.view and history.view.policy, history.checks

@@ -252,6 +252,7 @@ class Running:
         is_new = step == term.history.cursor and not self.is_parting
         is_new &= step > self._view.ahead  # A survivor's state is compared before it is saved.
         sooner = self._may_leave_one and term.has_state
+        sooner |= carried.has_keepers(term.history, policy)
         sooner &= not (followers or term.history.matching.owed)
         if is_new and sooner and self._lacks_copy:
             self._lacks_copy = False
