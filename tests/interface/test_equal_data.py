@@ -12,6 +12,7 @@ from tests.interface.test_carried_data import edit
 
 pytestmark = pytest.mark.slow
 STEPS = 14
+SELDOM = "--checkpoint-every", 10**5  # So that a replay begins at step 0, however slow the host.
 # The source does not show that `me()` is the rank, so the faults make no rank a keeper.
 HELPERS = """
 me = lambda: int(os.environ["rank".upper()])
@@ -66,7 +67,7 @@ def test_nor_does_a_machine_in_the_middle(shell, how, balance):
 
 def test_rank_0_stays_a_keeper(shell):
     program(shell, dies(0))
-    done = run(shell, workers=3)
+    done = run(shell, *SELDOM, workers=3)
     assert f"[rank 0] {WHOLE}" in done.out and replayed(shell) == 8
 
 
@@ -74,7 +75,7 @@ def test_rank_0_stays_a_keeper(shell):
 def test_so_does_a_rank_with_data_of_its_own(shell, lost, replays):
     loop = "if me() == 2: own.append(n)\n" + dies(lost)
     program(shell, loop, before="own = []", after="print(rows, count, best, len(own))")
-    done = run(shell, workers=4)
+    done = run(shell, *SELDOM, workers=4)
     assert f"[rank 1] {WHOLE} 0" in done.out and f"[rank 2] {WHOLE} {STEPS}" in done.out
     assert replayed(shell) == replays
 
@@ -159,7 +160,7 @@ def test_a_loss_does_not_begin_a_replay_again_unless_the_rank_is_to_be_a_keeper(
 ):
     second = "if (n, me()) == (5, 1) and os.path.exists('died'): die_once('again')"
     program(shell, f"{late}\n{dies(0, 10)}\n{second}", after="print(rows[0], count)")
-    assert f"[rank 1] {-bool(late)} {sum(range(STEPS))}" in run(shell, workers=3).out
+    assert f"[rank 1] {-bool(late)} {sum(range(STEPS))}" in run(shell, *SELDOM, workers=3).out
     assert (shell.folder / "passes").read_text().splitlines().count("0 3") == passes
 
 

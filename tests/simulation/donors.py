@@ -90,7 +90,7 @@ class CountingWorker(Worker):
         if (self._rank, self.step) == self.job.mark:
             self.has_mark = True
             self.job.strike_near_mark(self)
-        if self._rank and 2 < self.count < self.job.referee.history.cursor - 1:
+        if self._rank and 2 < self.count < self.job.referee.history.cursor:
             self.job.strike_in_replay(self)
         super()._end_pass(fresh)
 
@@ -134,7 +134,7 @@ class Counts(Carried):
 
 
 class CountingJob(job.Job):
-    AGENT, _has_struck, _has_struck_replay = CountingAgent, False, False
+    AGENT, _has_struck = CountingAgent, False
 
     def __init__(self, world, **layout):
         super().__init__(world, **layout)
@@ -143,6 +143,7 @@ class CountingJob(job.Job):
         self.mark = random.choice([0, 1, 1, 2]), random.randint(5, layout["steps"])
         self.source_shows_mark, self.is_cheap = random.random() < 0.4, random.random() < 0.8
         self.is_mark_known = False  # Whether a committed vote has shown it.
+        self._struck_in_replay = set()
 
     def strike_near_mark(self, marker):
         """Once, as that pass ends or in the next steps. Random faults would seldom come then."""
@@ -159,9 +160,10 @@ class CountingJob(job.Job):
             )
 
     def strike_in_replay(self, worker):
-        """Once, and most often in the pass that sets the mark again."""
-        if not self._has_struck_replay and (worker.has_mark or self.world.random.random() < 0.2):
-            self._has_struck_replay = True
+        """Once in the pass that sets the mark again, and once in any other."""
+        marks = (worker._rank, worker.step) == self.mark
+        if marks not in self._struck_in_replay and (marks or self.world.random.random() < 0.2):
+            self._struck_in_replay.add(marks)
             self.world.after(0, lambda: worker.alive and worker.crash())
 
     def require_whole(self, worker, rank):

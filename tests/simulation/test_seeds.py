@@ -26,7 +26,10 @@ MUST_HAPPEN = {
     "ledger": {*_LEDGER_FAULTS, "slow disk", "confirmed"},
     "moves": {"take-up", "old log met", "diverged", "partition"},
     "keepers": {"rows from a checkpoint", "View from LIVE", "state for a follower"},
-    "donors": {"count from a donor", "state for a follower", "Compared", "new world size"},
+    "donors": {
+        *("count from a donor", "state for a follower", "Compared", "new world size"),
+        "copy in a replay",
+    },
     "job": {
         *_LEDGER_FAULTS,
         *("agent crash", "worker crash", "eviction", "checkpoint rot", "new world size"),

@@ -57,7 +57,7 @@ class CheckpointSchedule:
         self._recorded: set[int] = set()  # The steps that were saved under this leader.
         self._answered: tuple[int, int] | None = None  # The view and step of the last that was.
         self._tried_at = 0.0
-        self._took_s = 0.0  # By the last one, beyond its step's compute. That of step 0 is left out.
+        self._took_s = 0.0  # How long the last one took, beyond its step's compute. Not step 0's.
         self._failing_since = 0.0  # When the first of the tries began, if the latest have failed.
         # By agent and file, the length of the ledger when the agent began to list it.
         self._listed_at: dict[int, dict[File, int]] = {}
