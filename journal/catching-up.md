@@ -13,7 +13,7 @@ By `matched-passes.md`, a kill in a job of two costs all the compute since the l
 | Replay at the end under `balance` | It runs the rest of the job twice |
 
 The interval is 50 times what the last checkpoint took, from its request to its last writer's answer. It is at least a twentieth of `--checkpoint-every`, and at most all of it.
-That time includes a step's votes, so a job with steps or checkpoints of 6 s gains nothing.
+The step's usual compute is [left out of that time](donors.md#under-churn). A job with checkpoints of 6 s gains nothing.
 
 ## Measured
 
