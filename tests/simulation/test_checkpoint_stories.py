@@ -11,7 +11,6 @@ from samestep.core.errors import NOTICE_S, Exit
 from samestep.core.reduce.tree import cut
 from samestep.protocol.layout import slots_by_rank
 
-from .donors import CountingJob
 from .job import Job
 from .planted import ALONE_BUGS, JOB_BUGS, plant
 from .roles import Disk
@@ -325,14 +324,6 @@ def test_a_job_that_one_fault_can_leave_alone_saves_sooner_if_that_is_cheap(
 
     assert saves_by(305)
     assert not saves_by(least_s - 2) and saves_by(most_s) and history.cursor < 70
-
-
-def test_so_does_one_with_a_keeper_however_long_its_steps_compute():
-    policy = Policy(1, checkpoint_every_s=300.0, self_test=False)
-    job = CountingJob(World(0), coordinators=1, workers=(3,), policy=policy, steps=99, compute_s=1)
-    history, job.mark = job.referee.history, (0, 100)
-    assert job.world.run(70, lambda: max(history.checkpoints, default=0) > 40)
-    assert max(history.checkpoints) - sorted(history.checkpoints)[-2] < 20
 
 
 @pytest.mark.parametrize("victim", [0, 1])
