@@ -95,6 +95,21 @@ def test_a_lost_follower_is_dropped_in_a_change():
     assert history.view.committed and history.view.cut_short == (4,)
 
 
+def test_a_worker_that_dies_unheard_in_a_change_gets_its_roll_call():
+    job = pool(balance=False)
+    history, agent = job.referee.history, at_place(job, 1)
+    CAUSES["notice"](job)
+    assert job.world.run(60, lambda: is_changing(job))
+    at_place(job, 3).pause(0.1)  # The change waits for the leaver.
+    job.world.cut([(agent.address, "c0")], 0.15)
+    job.world.run(0.05)
+    assert not agent.member.context.local_workers.all[0].in_pass
+    agent.local_workers[0].crash()
+    comes_to(job, history.cursor + 2)
+    change, fault = job.referee.passes.views[-2:]
+    assert change.committed and not fault.committed and "rank 1 was killed" in fault.reason
+
+
 def dies_after(messages, cause, kind):
     """The leader sends so many messages of the change. Returns whether the change had more."""
     job, sent = pool(kind, coordinators=3), count(1)
@@ -154,4 +169,4 @@ def cost_of_a_departure(machines):
 @pytest.mark.slow
 def test_a_change_is_no_longer_in_a_wider_pool_and_few_machines_answer():
     few, many = cost_of_a_departure(20), cost_of_a_departure(60)
-    assert many[0] <= few[0] + 8
+    assert many[0] <= few[0] + 8 and many[1] <= 6

@@ -83,6 +83,13 @@ def takes_copies_for_witnesses(is_matched, matching, step, admitted_at):
     return is_matched(matching, step, [0] * len(admitted_at))
 
 
+def asks_no_leaver(call, change, waiting):
+    call(change, waiting)
+    change._voters = set(change._members).difference(waiting.following)
+    change._unanswered -= change._voters
+    change._goes_on = lambda _view: True
+
+
 # Other rules.
 
 

@@ -3,7 +3,6 @@
 from collections import Counter
 
 from samestep.core.errors import Exit
-from samestep.core.messages.agents import Action
 from samestep.core.messages.barriers import Reached
 from samestep.core.messages.evaluation import Evaluated, Wanted
 from samestep.core.messages.meeting import Meet
@@ -121,8 +120,8 @@ class WorkerRouter:
                 context.meetings.review()
                 if worker.absent and context.attempt is not None:
                     context.attempt.try_vote()
-                is_roll_call = context.directive.action is Action.WAIT
-                if is_roll_call and not any(each.in_pass for each in self._local_workers.all):
+                is_asked = context.directive.asks(context.me.id)
+                if is_asked and not any(each.in_pass for each in self._local_workers.all):
                     self._heartbeats.send()  # A swap waits for this.
             case Left():
                 worker.leave_loop()
