@@ -1,8 +1,5 @@
 # Equal data comes from a live donor
 
-**Built, and not merged.** It is the five commits of [`experiments/donors.patch`](experiments/donors.patch), for `git am`.
-Their base is "Let a sharded job foresee that its new rank 0 starts again". No independent test has tried them.
-
 ## The problem
 
 Every rank that carries `losses = []` or `count += 1` outside `state` is a [keeper](keepers.md). So each lost worker, and each machine that arrives, sends the job back to a checkpoint.
@@ -11,20 +8,25 @@ That review's trial copied from a donor what had been equal at the last search, 
 
 ## The design
 
-One mechanism serves arrivals, notices and losses, with or without `balance` and shards. It adds no message, no view and no field of `View`.
+One mechanism serves arrivals, notices and losses, with or without `balance` and shards. It adds no view and no field of `View`.
 
 1. **Each vote shows the data.** A worker digests the names that its last search found, by their paths and with no search. It also says how many names it needs.
 2. **The ledger has what was equal:** the names on which all voters agree, and the span of ranks that need more. Those ranks and rank 0 are the keepers.
 3. **The donor's snapshot holds those names,** written in place after the arrays. The new worker restores them as it would from a checkpoint. If it cannot, the job goes back.
 4. **A copy is on probation.** The last commit showed the data before the last pass, and the donor gives it after that pass. So each vote must show it equal again, until one has all ranks. If one does not, the view ends before any commit or checkpoint, and the job goes back.
 5. **A planned change compares first.** Before a resize, a swap or a leave with notice, all ranks search at one step, and the ledger records that. A shrink did so already.
+6. **A replay compares too.** A replayed step passes only once the ledger has what its votes had in common. That takes an `Alike` entry whenever it changes.
+7. **A job with a keeper saves sooner,** as [a job of two does](catching-up.md), since the loss of rank 0 still costs a replay.
 
 | Gate | Why | Where |
 | --- | --- | --- |
 | Rank 0 stays a keeper | It could get `best` from a donor, and never write that model | `Common.keepers` |
-| Nothing is shown beside unsaved data, data that the step function reads, or a sink that restored data stands for | A copy would lack it | `Carried._search` |
+| Nothing is shown beside unsaved data, a sink that restored data stands for, or data that the step function reads and that is not compared | A copy would lack it | `Carried._search` |
+| If the step function can read some of the data, a name is shown only if its digest is what it was before that function ran | Survivors that have all run it twice would be equal and wrong. This doubles the cost | `Donor.show` |
+| The tripwire stays on beside such data | Or a first change to more of it would wait for a search | `SelfCheck.begin_pass` |
+| In a replay, the keepers of the last new step stay keepers | The ledger knows that such a rank's data will differ, which its votes do not yet show | `donors.found_in` |
 | No log, timing or data of the step function is shown | It is not compared whole, and the donor may be inside that function | `Carried._kept` |
-| A rank that may make any call alone needs more | `getattr(rows, "append")` on one rank shows no write | `Foresight.calls_apart` |
+| A rank that may make a call alone needs more, unless that only prints, opens a file or ends the process | `getattr(rows, "append")` on one rank shows no write | `Foresight.calls_apart` |
 | Nothing is shown if that takes over 1% of a step, except at a search or during a probation | Then all ranks are keepers, as before | `Donor.show` |
 | After an unwarned loss, two survivors must have run the last pass, and one be no keeper | Otherwise the probation compares a donor with its own copy | `donors.at_hand` |
 | While a rank has no vote, no keeper ceases to be one | The voters' agreement says nothing of it | `Showing.common` |
@@ -38,7 +40,7 @@ Its first hidden change to data that no search has named waits for a search. A p
 | --- | --- |
 | Worker and agent | `Findings.shown`. `Go.shows` forces it. `Donate` has the names, and the step of the ledger's last check |
 | Agents and leader | `Vote.showing`, which merges in any order and with repeats. `Past.common` in each directive |
-| Ledger | A last field, `common`, in `StateCheck` and in `Commit`, where it is None unless it changes. An older ledger reads as having nothing in common |
+| Ledger | A last field, `common`, in `StateCheck` and in `Commit`, where it is None unless it changes. `Alike` in a replay. An older ledger reads as having nothing in common |
 | Leader | `recovery/donors.py`: `at_hand` says what a view may take, `doubt` judges a step's votes, and `EndOfView.spoils_workers` goes back |
 | Snapshot | One carried blob, which begins with `DONATED`. It travels with the state, and `admit_worker` is unchanged |
 
@@ -60,64 +62,69 @@ Only the first was built, in the trial. The rest lost by reasoning, or by a test
 | Mark a rank with calls of its own as foreseen | That would make a shrink replay, which it does not today |
 | A late follower is a keeper | A lost machine is first late, so each silent loss would replay. It would save nothing either, since a dead rank's passes never run |
 | Give up copies by a `Trial` | A checkpoint of that step, with the wrong data, can be agreed first |
+| Keep a replay's comparisons in the leader's memory | A new leader would not know that copies are on probation |
+| Count the step function's calls as a rank's own | Built first. `for part in step.parts` made every rank of a `job.steps` program a keeper |
+| Compare a list with its last copy by `==` | It takes 1 for 1.0, and 0.0 for -0.0. The items' addresses are compared instead |
 | Keep the search's objects, to digest them again | It keeps data alive, and misses a variable that is rebound |
 
 ## Measured
 
-One run each, on a host with a load of about 60. The script is a small Llama with Muon, AdamW, an EMA, validation, a bar and a best checkpoint. Its list of losses, count of tokens and best loss are plain variables.
-Its pool began with two machines. Two came, the second was killed, another came, and one in the middle left with notice. A replayed step is one whose pass rank 0 ran twice.
+All on four cores of a busy host, one run each. A pool began with two machines, and two came. Then rank 1's was killed, and another left with notice.
+The script is a small Llama with Muon, AdamW, an EMA, validation, a bar and a best checkpoint. Its count of tokens, best loss and list of over 100,000 losses are plain variables.
 
-| Job | Steps | Replayed | Rank 0's end, beside an unbroken run's |
+| Job | Views that went back | Rank 0's end, beside an unbroken run's |
+| --- | --- | --- |
+| Plain, compiled, sharded | None | The same weights, sum of losses, tokens and best loss |
+| A stock Trainer, with evaluation, saves, early stopping and TensorBoard | None. It carries nothing | Not compared |
+| The same, with a callback that keeps a count and a list | All three, until data that the step function can reach was given. Then none | Not compared |
+
+| CPU time of a vote's digests | At first | Now | What gained it |
 | --- | --- | --- | --- |
-| Plain | 100 | 0 | The same weights, count of losses, tokens and best loss |
-| Compiled | 200 | 0 | The same |
-| Sharded | 100 | 0 | The same weights |
-| `balance` | 100 | 0 | As the plain one. **It finished before the notice took effect** |
+| A short list, a count and a best score | 0.53 ms | 0.075 ms | A variable is read by itself, with no `find_roots`, and a scalar needs no encoder |
+| A list of 100,000 floats, by itself | 4.4 ms | 0.65 to 1.5 ms | Only what was appended is encoded. The rest is one copy and one `memcmp` |
 
-These runs came before the last changes to the digest of a list. All but the compiled one came before the stricter witness too. The same pool was not run without the patch.
+**So an unwarned loss is cheap from steps of about 8 ms, or 0.1 s with such a list,** and twice that if the step function can read the data. Arrivals and notices need no such step.
+A wrong guess: that this cost was why a kill beside a flag that was set once still repeated 207 slots of 240. The program's own `os.kill` on one rank had made that rank a keeper. It now repeats 1.
 
-A vote's digests of a list, a count and a best score take about 0.4 to 0.7 ms of CPU, and 4.4 ms if the list has 100,000 floats.
-**So an unwarned loss is cheap only from steps of about 60 ms, or 0.45 s with such a list.** Arrivals and notices need no such step. The first version took 0.9 ms, since it read each frame twice.
-A wrong guess: the encoder takes each integer by itself, so one of them in the long list made it too slow for a step of 1.5 s. Flat lists now have a path of their own.
+### Under churn
+
+`benchmarks/ordinary_churn.py` plays the bad hour on 8 machines at ten times the speed, without `balance`, with the default period of checkpoints. Steps take about 0.4 s.
+The ordinary script has a `global_step` that its step function reads, and a list of losses. Both scripts run at once, and all ended in a fixed pool's digest.
+
+| Code | Seed | Tuned script's steps | Ordinary script's | Share |
+| --- | --- | --- | --- | --- |
+| Donors, also in a replay | 1 | 632 | 552 | 87.3% |
+| And a job with a keeper saves sooner | 1 | 558 | 493 | 88.4% |
+| And a checkpoint's cost leaves out its step's compute | 1 | 589 | 570 | 96.8% |
+| The same | 2 | 620 | 606 | 97.7% |
+
+Each row is one run, and the load moves the counts between rows. Seed 1 is the hour that the changes were made for.
+Its gap was one unwarned loss of rank 0: three machines replayed 50 steps, while five more waited for them to finish.
+Saving sooner gained nothing by itself, since a checkpoint's time included its step, and the next is due after 50 times that.
+What early checkpoints cost with a large state was not measured. What point 6 gains by itself was not timed either: its test counts two runs of a pass for three.
 
 ## A bug that the simulator found
 
 It is in the rule of 0.6.0 too. A donor took its data for known to the leader once it had digested it and run another pass. But no check is recorded while a follower owes passes.
 So a follower gave its state to a new worker of its own machine, with no carried data, and that rank ended with a count of 10 for 15.
-A donor now counts a name only if the ledger has a check from that step on. That fix is merged by itself, with [a test on real processes](bugs/data-begun-beside-a-follower-is-lost.md).
-The patch was then rebased onto it, and only that test and mypy have run on it since.
+A donor now counts a name only if the ledger has a check from that step on. That fix has [a test on real processes](bugs/data-begun-beside-a-follower-is-lost.md).
 
 ## Tested
 
 | Tests | Outcome |
 | --- | --- |
-| `interface/test_equal_data.py`, 26 on real processes: kills, a middle machine with and without notice, each gate, 100,000 items, a copy as donor, a resume | Pass |
-| `faults/test_arrivals_with_data.py`: arrivals and a notice, with data too large for each step, with and without `balance` | Pass |
-| Seven rules, each switched off in turn | Six fail a test. With the gate for logs off, its test still passes, presumably since the probation covers it |
-| The simulator's `donors`, seeds 0 to 499, and `keepers`, 0 to 99 | Pass. The first has only 124 copies in all |
-| Its six planted bugs, in the order of `BUGS` | Caught, at seeds 43, 26, 13, 550, 13 and 163. Those are not yet in `seeds.json` |
-| The older tests of keepers, first changes, carried data, data that is read, the self-test, and `tests/protocol` | Passed unedited, on earlier versions of the patch |
+| `interface/test_equal_data.py`, on real processes: kills, a middle machine with and without notice, each gate, data that is read, 100,000 items, a copy as donor, a loss in a replay | Pass, but see the first line of "Missing" |
+| `faults/test_arrivals_with_data.py`: arrivals and a notice, with data too large for each step | Pass |
+| Ten rules, each switched off in turn | Nine fail a test. With the gate for logs off, its test still passes, presumably since the probation covers it. The digest before the step function fails only a unit test, since the probation caught each program that was tried |
+| The simulator's `donors`, which also strikes replays, and its seven planted bugs | Pass, and all are caught. `seeds.json` has their seeds |
 
-No test is known to fail. The simulator models the worker, so the worker's gates have only the tests on real processes. `test_released_runs.py` was cut off by a time limit, with no failure by then.
-
-**Not run:** the ratchet as a whole, the Trainer, `tests/programs`, most of `tests/faults`, the simulator's other scenarios, upgrades, and the rate under churn.
+The simulator models the worker, so the worker's gates have only the tests on real processes. Its `donors` has no shards, and its data is one name.
 
 ## Missing
 
-- **Data that the step function reads** still sends the job back at each new worker, even if it is equal. A `global_step` that it uses is such data.
-- A list of timings on all ranks, or a sink behind a flag, makes them all keepers. So does a test of the rank that the source cannot settle, such as one of `local_rank`.
-- A job with steps of a millisecond, whose only data is a flag that was set once, still replays at a kill.
-- During a replay nothing is known to be equal, so another fault or arrival goes back again. A job of one worker still replays to grow, and one of two when either is lost.
+- Under `balance`, a new machine that got its state at the job's last step once showed other data than the rest, so the job replayed. The values were right. It did not recur in 14 tries. The likely cause is that `Supplier.donated` also serves a snapshot that was asked for a checkpoint, which has no carried data.
+- A list of timings on all ranks, or a sink behind a flag, makes them all keepers. So does a test of the rank that the source cannot settle, such as one of `local_rank`, around a call that may change data.
+- A long list of dicts or tensors is encoded whole at each vote, so it soon takes over 1% of a step.
+- Data that is too large for each step is not compared in a replay, even at a notice. Only a sharded pool under `balance` grows during a replay.
+- A job of one worker still replays to grow, and one of two when either is lost.
 - A name that first changes in the very pass before a copy costs one replay.
-- The simulator's `donors` has no shards, and its data is one name.
-- `state/outside` and `worker/skipping` have 13,155 of their 13,266 lines with the patch.
-
-## Next, in order
-
-1. Apply the patch, and run the whole suite and the ratchet. The ledger's entries have grown, so look at the tests of their size and of stored runs. Record the planted bugs' seeds.
-2. An independent test: 20 new scripts through arrivals and losses, with every rank's data compared. Try aliases between common and own data, generators, `break`, and a loss after the loop.
-3. A stock Trainer script, and the rate under churn beside the tuned script. The aim is 95%.
-4. Let a donor supply data that the step function reads, if all of it is common. The new worker's proof then checks it.
-5. Cut the fixed cost, of which `find_roots` was a third, and stop digesting values that cannot have changed.
-6. Compare during a replay too, so that churn cannot restart one.
-7. Write the changelog's lines. `status` has a new field, `keepers`, and the log's line names fewer ranks.
