@@ -680,6 +680,22 @@ def test_a_link_to_another_host_counts_as_slow_until_it_is_measured(job, monkeyp
     assert (links.compresses, links.link_rate()) == (False, np.inf)
 
 
+def test_gradients_that_take_turns_do_not_hide_that_new_weights_fill_the_link(job, monkeypatch):
+    leaves, links = [np.ones(1 << 20, np.float32)] * 2, job.agents[0].path.stripes
+    monkeypatch.setattr(stripes, "leaves_host", lambda _: True)
+    job.enter(2, 2)
+    for place in range(2):
+        job.start(place, spec_of("sum", leaves), leaves)
+    check(job, 2, expected("sum", leaves))
+    flow = Flow(acknowledged_bytes=10**10, wire_s=1)
+    monkeypatch.setattr(stripes, "flow_of", lambda _: flow)
+    spec = Specs(Sharding(1, (1 << 20,), b"\1", 2)).difference(0, leaves[0].nbytes)
+    job.start(0, spec, {(0, 1): leaves[0].view(np.uint8)})
+    flow = Flow(acknowledged_bytes=10**10 + 10**7, wire_s=2)
+    links.measure()
+    assert links.compresses and links.link_rate() < 1e8
+
+
 def test_a_small_models_pieces_go_through_the_coder(job):
     specs, size = Specs(Sharding(1, (SHORTEST,), b"\1", 2)), 2 * SHORTEST
     job.enter(3, 3)

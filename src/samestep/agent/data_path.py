@@ -83,6 +83,7 @@ class ThreadedDataPath:
         self._tables: WeakKeyDictionary[Plan, tuple[Spans, Tables]] = WeakKeyDictionary()
         self._adders = self._moves = self._dealing = 0
         self._has_sent = False
+        self._publishes_in: tuple[int, int] | None = None  # The last attempt with new weights.
         loop.add_reader(bell, self._read_news)
 
     def connect(self, listener: DataListener) -> None:
@@ -118,6 +119,9 @@ class ThreadedDataPath:
     ) -> _Running:
         running, size = _Running(self._engine, plan, done), plan.spec.result_bytes * plan.receives
         running.spent = spent
+        if plan.spec.is_difference and attempt != self._publishes_in:
+            self._publishes_in = attempt
+            self.stripes.end_phase()  # Gradients go to one owner after another, and these to all.
         begin = partial(self._begin, running, attempt, plan, own)
         if plan.spec.piece is not None:
             self.arena.order([size], lambda taken: begin(taken[0]))

@@ -68,6 +68,7 @@ class Stripes:
         self.count = 1  # How many stripes go to each peer.
         self.compresses = self._fast = False
         self._rate = 0.0  # Until it is measured, a link to another host is taken to be slow.
+        self._phases: list[float] = []  # Their rates, in this step.
         self._engine, self._unreachable = engine, unreachable
         self._endpoint = Endpoint(
             loop, secret, Greeting, self._answered, self._unanswered, timeout_s=timeout_s
@@ -113,9 +114,8 @@ class Stripes:
         for stripe in self._stripes.values():
             self._limit(stripe)
 
-    def measure(self) -> None:
-        """Judges the links by what they have carried since the last call. Call it between steps."""
-        self._planned.clear()
+    def end_phase(self) -> None:
+        """Notes the rate since the last call, which is too high if the stripes have taken turns."""
         size, wire_s = 0, 0.0
         for stripe in self._stripes.values():
             if stripe.socket is not None:
@@ -124,7 +124,14 @@ class Stripes:
                 # Any amount takes a round trip on the way to its owner, and one on the way back.
                 wire_s = max(wire_s, flow.wire_s - before.wire_s - 2 * flow.round_trip_s)
         if size >= _SAMPLE_BYTES or wire_s >= _SAMPLE_S:
-            self._rate = max(size, 1) / wire_s if wire_s else math.inf
+            self._phases.append(max(size, 1) / wire_s if wire_s else math.inf)
+
+    def measure(self) -> None:
+        """Judges the links by the slowest phase since the last call. Call it between steps."""
+        self._planned.clear()
+        self.end_phase()
+        if self._phases:
+            self._rate, self._phases = min(self._phases), []
             self._fast = self._rate > (_SLOW if self._fast else _FAST)
             wired = any(stripe.leaves_host for stripe in self._stripes.values())
             self.compresses = self._rate < (_COMPRESSED_BELOW if wired else _WITHIN_HOST_BELOW)
