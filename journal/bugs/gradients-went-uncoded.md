@@ -13,6 +13,9 @@ Our first guess was that the measurement was wrong. A trace showed that it was n
 | At 600 Mbit/s in all: MB a step; its median seconds | 65; 1.26 | 54; 1.00 |
 | With no cap | 65; 0.89 | 62; 0.91 |
 
+**A third cause, found by reading.** The rate is all bytes over the time of the busiest connection. That is right if all are busy at once, but gradients go to one owner after another.
+So where slots are long, a link seemed up to as many times faster as it has peers. New weights go to all at once, so their phase is now measured apart, and the slower phase counts.
+
 Reductions that begin before the first connection has answered still go uncoded.
 
-**Tests.** `test_a_link_to_another_host_counts_as_slow_until_it_is_measured` and `test_a_small_models_pieces_go_through_the_coder`, in `tests/faults/test_data_path.py`.
+**Tests.** `test_a_link_to_another_host_counts_as_slow_until_it_is_measured`, `test_gradients_that_take_turns_do_not_hide_that_new_weights_fill_the_link` and `test_a_small_models_pieces_go_through_the_coder`, in `tests/faults/test_data_path.py`.
