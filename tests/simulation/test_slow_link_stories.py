@@ -1,15 +1,15 @@
 """What a slow link costs a sharded job, in simulated seconds."""
 
 from collections import Counter
+from random import Random
 from statistics import mean
 from unittest.mock import patch
 
 import pytest
 
-from samestep.core.entries import View
 from samestep.core.shards.placement import holders
 from samestep.protocol.leader.steps.pace import links
-from samestep.protocol.member import link_meter, plans
+from samestep.protocol.member.link_meter import LinkMeter
 
 from .runner import run_seed
 from .shards import ShardedReferee
@@ -85,18 +85,22 @@ def test_links_that_vary_by_a_fifth_move_nothing():
     assert not moves(job)
 
 
-@pytest.mark.parametrize("scenario", ["shards", "churn"])
-def test_owners_may_move_amid_any_faults(scenario):
-    """There, rates are chance. So with no patience, owners change all the time."""
+def with_wild_links(scenario, seed):
+    """Runs it with links whose rates jump, and no patience. Returns how often owners moved."""
 
     def reported(self, index, entry, reported=ShardedReferee.reported):
-        self._world.events[REASON] += isinstance(entry, View) and REASON in entry.reason
+        self._world.events[REASON] += REASON in getattr(entry, "reason", "")
         reported(self, index, entry)
 
+    draws = Random(seed)
     with (
-        patch.object(link_meter, "LEAST_BYTES", 0),
-        patch.object(plans, "LARGE_BYTES", 0),
-        patch.multiple(links, _LEAST_PATIENCE_S=0, _PATIENCE=0, _LEAST_GAIN=1e-9),
+        patch.object(LinkMeter, "rate", property(lambda _: 10 ** draws.uniform(3, 5))),
+        patch.multiple(links, _LEAST_PATIENCE_S=0, _PATIENCE=0),
         patch.object(ShardedReferee, "reported", reported),
     ):
-        assert sum(run_seed(scenario, seed)[REASON] for seed in range(10))
+        return run_seed(scenario, seed)[REASON]
+
+
+@pytest.mark.parametrize("scenario", ["shards", "churn"])
+def test_owners_may_move_amid_any_faults(scenario):
+    assert sum(with_wild_links(scenario, seed) for seed in range(8)) >= 4

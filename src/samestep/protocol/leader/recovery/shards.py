@@ -82,7 +82,10 @@ def with_owners_for(
     """For these agents' slow links, unless fuller owners would make all send more subtrees."""
     sharding, footprint = history.sharding, history.footprint
     assert sharding is not None
-    by_place = {place: speeds.get(each.id, 1.0) for place, each in enumerate(machines)}
+    # A holder gets its pieces' sums whoever owns them, which leaves less of a slow link.
+    held = min(placement.copies / len(placement.seats), 1)
+    parts = (speeds.get(each.id, 1.0) for each in machines)
+    by_place = {place: max(x - (1 - x) * held, x / 4) for place, x in enumerate(parts)}
     choices = [owned_by_speed(placement, sharding.lengths, x) for x in (by_place, {})]
     balance = bool(history.start and history.start.balance)
 

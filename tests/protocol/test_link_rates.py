@@ -1,0 +1,37 @@
+"""Which links the leader takes to be slow."""
+
+import pytest
+
+from samestep.protocol.leader.steps.pace.rates import Rates
+
+
+def learn(rates, *pairs, spared=()):
+    rates.learn(dict(enumerate(pairs)), spared)
+    return rates.slow
+
+
+def test_senders_that_took_turns_make_no_other_seem_slow():
+    """From a real first step, in MB/s. All links were of 25, but the last, which had a third."""
+    out = 33.1, 62.6, 42.6, 83.3, 89, 97.2, 41.9, 62, 8.9
+    into = 21.4, 26, 24.6, 25, 26.5, 26.7, 24.2, 27.6, 8.02
+    assert learn(Rates(), *zip(out, into, strict=True)) == {8: pytest.approx(1 / 3, abs=0.02)}
+
+
+def test_a_known_link_turns_slow_after_two_steps_and_well_after_one():
+    rates, usual = Rates(), [(100, 100)] * 3
+    found = [learn(rates, *usual, (last, 100)) for last in (100, 30, 100, 30, 40, 75, 90, 70, 70)]
+    assert [each.get(3) for each in found] == [None] * 4 + [0.4, 0.75] + [None] * 3
+
+
+def test_a_slow_link_that_carries_nothing_is_tried_again_in_the_end():
+    rates, usual = Rates(), [(100, 100)] * 3
+    learn(rates, *usual, (10, 10))
+    found = [bool(learn(rates, *usual, (0, 0))) for _ in range(100)]
+    assert found == [True] * 64 + [False] * 36
+
+
+def test_owning_little_does_not_keep_a_link_slow():
+    rates, usual = Rates(), [(100, 100)] * 3
+    learn(rates, *usual, (30, 30))
+    assert learn(rates, *usual, (30, 5), spared=[3]) == {3: 0.3}
+    assert learn(rates, *usual, (100, 5), spared=[3]) == {}
