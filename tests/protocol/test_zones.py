@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from samestep.core.entries import Machine, Policy, StateSource, View
-from samestep.core.messages.agents import Heartbeat, ResultList
+from samestep.core.messages.agents import Action, Directive, Heartbeat, ResultList
 from samestep.core.reduce import tree
 from samestep.core.reduce.spec import Spec
 from samestep.core.reduce.teams import Learned, Routing, Schedule, form
@@ -16,7 +16,7 @@ from samestep.protocol.layout import MachineLayout
 from samestep.protocol.leader.steps.pace.counts import Forecast
 from samestep.protocol.leader.steps.routing.choice import RoutingChoice
 from samestep.protocol.member.plans import Plans
-from samestep.protocol.shared_slots import shared_slots
+from samestep.protocol.shared_slots import next_waves, shared_slots
 from samestep.protocol.tally import Tally
 from tests.core.test_schedule import crossings, loads, traffic
 
@@ -67,6 +67,38 @@ def test_the_vector_crosses_once_though_slots_move_and_machines_follow(zones, fo
     counts = (*[9, 9, 9, 5, *[8] * 12], *[8] * 13, 10, 10, 4)
     table = sent(view_of(zones), Routing(Schedule(16)), 256, counts, following)
     assert crossings(table, 16 - sum(each < 16 for each in following)) == pytest.approx(1, abs=0.1)
+
+
+@pytest.mark.parametrize(("machines", "following"), [(63, ()), (64, (5,))])
+def test_a_machine_with_a_further_subtree_adds_up_less(machines, following):
+    table = sent(view_of([""] * machines), Routing(), 512, (), following)
+    assert max(loads(table, 63)) < 2.5
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_a_wave_takes_no_slot_from_a_machine_that_stays(seed):
+    draw = random.Random(seed)
+    size = draw.randint(2, 40)
+    machines = view_of(draw.choices(["", "a", "b"][: draw.randint(1, 3)], k=size)).machines
+    counts = [draw.randint(0, 20) for _ in range(size - 1)] + [1]
+    order, last, held = draw.sample(range(size), size), Directive(1, 1, 1, 1, Action.RUN), {}
+    for gone in sorted(draw.choices(range(size), k=6)):
+        following = tuple(order[:gone])
+        waves = next_waves(last, following) if held else ()
+        last = replace(last, following=following, waves=waves)
+        table = shared_slots(sum(counts), machines, counts, following, Schedule(4), b"", waves)
+        assert sum(map(tree.size, table)) == sum(counts)
+        assert tree.joined(span for spans in table for span in spans) == ((0, sum(counts)),)
+        for place, spans in zip(sorted(order[gone:]), table, strict=True):
+            assert not tree.without(held.get(place, ()), spans)
+            held[place] = spans
+
+
+def test_no_machine_takes_a_second_slot_while_another_has_taken_none():
+    machines, following = view_of([""] * 48, workers=1).machines, (7, 6, 5, 30, 31)
+    waves = [(each,) for each in following[1:]]
+    table = shared_slots(384, machines, (), following, Schedule(32), b"", waves)
+    assert sorted(map(tree.size, table))[-1] == 9
 
 
 def test_a_zone_covers_for_its_own_until_that_would_overload_it():

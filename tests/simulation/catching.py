@@ -18,7 +18,7 @@ from samestep.protocol.suspect_record import SuspectRecord
 from samestep.storage import pool_sets
 from samestep.storage.archive import Archive
 
-from . import audits, donors, entrants, keepers, planted, seats, stages, wrappers
+from . import audits, dealings, donors, entrants, keepers, planted, seats, stages, wrappers
 from .runner import run_seed
 from .world import Violation
 
@@ -62,6 +62,7 @@ PLANTED = {
         ("job", planted.JOB_BUGS),
         ("followers", planted.FOLLOWER_BUGS),
         ("entrants", entrants.BUGS),
+        ("dealings", dealings.BUGS),
         ("alone", planted.ALONE_BUGS),
         ("metrics", planted.METRICS_BUGS),
         ("survivors", planted.SURVIVOR_BUGS),

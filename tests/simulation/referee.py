@@ -273,7 +273,7 @@ class Referee:
         if is_passless and context.attempt.layout.following:
             self._world.events["vote without a pass, beside a follower"] += 1
         self._world.events["vote of an entrant"] += agent.machine.id in context.directive.donors
-        is_back = agent.machine.id in agent.member.context.view.behind
+        is_back = agent.member.heartbeats.followed
         self._world.events["follower taken back"] += is_back
         self.following(x for x in agent.member.context.local_workers.all if x.absent and x.step)
         ranks = {worker.rank for worker in agent.member.context.local_workers.present}
@@ -317,7 +317,7 @@ class Referee:
             if context.view == view:
                 owing = [x for x in context.local_workers.all if x.backlog and x.step < step]
                 require(not owing, f"checkpoint {step} passed a worker of {agent.address} by")
-            if context.view == view and context.place is not None and view.behind:
+            if context.view == view and context.place is not None and self._covers(view):
                 held = context.local_workers.holds
                 require(
                     held is None or held >= step, f"checkpoint {step} passed {agent.address} by"

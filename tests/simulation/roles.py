@@ -446,6 +446,9 @@ class _LeaderPort:
     def warn(self, text):
         self._world.note("warning", text)
 
+    def note(self, text):
+        self._world.note("late machine covered" if "others cover" in text else "note", text)
+
     def confirm(self, then):
         self._coordinator.node.confirm(then)
 

@@ -180,11 +180,11 @@ def test_a_long_replay_saves_checkpoints_and_the_named_one_that_was_lost():
     assert history.view.start > 21 and 21 in files(job)
 
 
-def test_a_slow_write_outlasts_the_view_that_covers_a_late_machine():
+def test_a_slow_write_outlasts_the_cover_for_a_late_machine():
     job, step = writing_slowly()
     world, history = job.world, job.referee.history
     job.agents()[0].local_workers[0].pause(3)
-    assert world.run(3, lambda: "cover" in history.view.reason)
+    assert world.run(3, lambda: world.events["late machine covered"])
     assert world.run(20, lambda: step in history.checkpoints)
 
 

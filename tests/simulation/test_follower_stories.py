@@ -126,7 +126,7 @@ def test_a_silent_machine_is_covered_sooner_than_one_that_answers(victim, least,
     usual_s = median(b.time - a.time for a, b in pairwise(history.recent_commits))
     job.world.run(usual_s / 2)
     (agent if victim == "agent" else agent.local_workers[1]).pause(3 * usual_s)
-    assert job.world.run(20, lambda: history.view.behind)
+    assert job.world.run(20, lambda: job.world.events["late machine covered"])
     assert least < (job.world.now - began) / usual_s < most
 
 
@@ -135,7 +135,7 @@ def test_a_late_machine_that_had_no_slot_anyway_catches_up():
     job.agents()[3].local_workers[0].pause(2)
     before = workers_of(job)
     assert job.world.run(30, job.ended)
-    assert job.referee.history.view.behind
+    assert job.world.events["late machine covered"]
     assert job.world.events["eviction"] == 0 and not any(each.step < 60 for each in before)
 
 
@@ -146,7 +146,7 @@ def test_machines_that_are_often_a_little_late_are_seldom_covered():
     while history.cursor < 980:
         world.random.choice(job.agents()).pause(0.6)
         world.run(10)
-    assert 1 <= history.view.number - 1 <= 10
+    assert 1 <= world.events["late machine covered"] + history.view.number - 1 <= 10
     assert workers_of(job) == before
 
 

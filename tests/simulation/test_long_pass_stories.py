@@ -33,7 +33,7 @@ def test_a_follower_that_can_never_catch_up_is_awaited_and_then_swapped(monkeypa
     world, history, slow = job.world, job.referee.history, job.agents()[1]
     slow.home.slowness = 10
     slow_passes(monkeypatch, lambda worker: 2 * (worker.agent is slow))
-    assert world.run(20, lambda: history.view.behind == (slow.machine.id,))
+    assert world.run(20, lambda: slow.member.context.directive.following == (slow.machine.id,))
     assert world.run(400, lambda: slow.machine not in history.view.machines)
     assert "stayed slow" in history.view.reason and not history.view.cut_short
 
@@ -42,7 +42,7 @@ def test_a_resize_is_put_off_for_a_follower_no_longer_than_a_deadline(monkeypatc
     job = job_at(6, workers=(1, 1, 1), balance=True, deadline_s=4, machine_timeout_s=60)
     world, history, slow = job.world, job.referee.history, agent_at(job, 2)
     slow_passes(monkeypatch, lambda worker: 1 * (worker.agent is slow))
-    assert world.run(20, lambda: history.view.behind == (slow.machine.id,))
+    assert world.run(20, lambda: slow.member.context.directive.following == (slow.machine.id,))
     leader_of(job).leader.request_resize(2)
     assert world.run(200, lambda: len(history.view.machines) == 2 or job.ended())
     assert history.view.dismissed == (slow.machine.id,) and not history.view.cut_short

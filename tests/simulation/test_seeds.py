@@ -48,6 +48,10 @@ MUST_HAPPEN = {
         *("slots added by a worker that lingered", "proof by a follower"),
     },
     "entrants": {"vote of an entrant", "vote without a pass, beside a follower"},
+    "dealings": {
+        *("late machine covered", "follower taken back", "slots added by a worker that lingered"),
+        "slots added after the body had returned",
+    },
     "alone": {"proof by a follower", "update by a worker that follows alone", "failed proof"},
     "pairs": {"lone survivor ahead", "Break", "shared update", "new world size"},
     "metrics": {"metrics delivered again", "followed by a worker", "Break", "new world size"},
@@ -97,6 +101,7 @@ _QUICKLY_FOUND = {
             ("job", 1, 3000),
             ("followers", 0, 900),
             ("entrants", 0, 450),
+            ("dealings", 0, 600),
             ("alone", 0, 450),
             ("pairs", 0, 450),
             ("metrics", 0, 300),

@@ -516,6 +516,9 @@ class Coordinator:
     def warn(self, text: str) -> None:
         log.warning("%s", text)
 
+    def note(self, text: str) -> None:
+        log.info("%s", text)
+
     def read(self, index: int) -> Entry:
         return entries.decode(self.replica.read(index))
 

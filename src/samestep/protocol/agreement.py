@@ -44,6 +44,10 @@ class Agreement:
     def complete(self) -> bool:
         return bool(self._starts) and self._unheard <= self._later
 
+    def put_off(self, agents: Collection[int]) -> None:
+        """These have begun to follow."""
+        self._later.update(agents)
+
     def has_heard(self, machines: Sequence[Machine]) -> bool:
         """Whether all of these that were left for later have been compared."""
         return not (left := self._later & self._unheard) or all(x.id not in left for x in machines)

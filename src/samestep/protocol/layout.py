@@ -132,8 +132,9 @@ class MachineLayout:
         survivor: int | None = None,
         width: int = 0,
         dealing: int = 0,
+        waves: tuple[tuple[int, ...], ...] = (),
     ) -> None:
-        self.given = slots, counts, following, schedule, loads, survivor, width, dealing
+        self.given = slots, counts, following, schedule, loads, survivor, width, dealing, waves
         self.dealing = dealing
         self.width = width  # If the job balances and is sharded, see `core.shards.budget`.
         self.survivor = survivor  # As in `View`, while that rank waits.
@@ -161,12 +162,16 @@ class MachineLayout:
             self.slots_by_place = [of_ranks(run) for run in ranks]
         else:
             self.slots_by_place = shared_slots(
-                slots, view.machines, counts, following, schedule, loads
+                slots, view.machines, counts, following, schedule, loads, waves
             )
             if width:
                 self.slots_by_place = in_turns([*map(tree.size, self.slots_by_place)], width)
         self.own_slots = self.slots_by_place[self.place]
         sizes = zip(self.slots_by_place, self.view.machines, strict=True)
+        if counts is not None and waves:  # The runs that go on were told what held at first.
+            first = set(following).difference(*waves)
+            table = shared_slots(slots, view.machines, counts, first, schedule, loads)
+            sizes = zip(table, contributors(view, first), strict=True)
         # On a machine that is short of cores, the dealer may let some workers rest.
         self.all_work = all(tree.size(held) >= x.workers and not x.cores for held, x in sizes)
         # The slots that each worker may come to hold, and so whose groups' results it gets.

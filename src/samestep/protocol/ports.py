@@ -51,6 +51,9 @@ class LeaderPort(Protocol):
     def warn(self, text: str) -> None:
         """Shows a warning to the user."""
 
+    def note(self, text: str) -> None:
+        """Tells of an ordinary event, under `--verbose`."""
+
 
 class Network(Protocol):
     def to_leader(self, message: ToLeader) -> None:

@@ -10,6 +10,7 @@ from collections.abc import Collection, Iterator, Mapping, Sequence
 from msgspec.structs import replace
 
 from samestep.core.entries import Machine
+from samestep.core.messages.agents import Directive
 from samestep.core.reduce import tree
 from samestep.core.reduce.teams import Schedule, Team, form
 from samestep.core.reduce.tree import Span, Spans
@@ -52,34 +53,53 @@ def shared_slots(
     following: Collection[int],
     schedule: Schedule,
     loads: bytes = b"",
+    waves: Sequence[Collection[int]] = (),
 ) -> list[Spans]:
     """Each contributor's slots: those that it holds anyway, and a share of the followers'.
 
     The odd ones go to the machines with the least `loads`, in the nearest of the schedule's teams.
+    The `waves` have the followers that left within the step, in order. Each deals only the slots
+    that its own machines have by then, so it takes none from any other.
     """
     named = tuple(machine.zone for machine in machines)
     everyone = form(replace(schedule, team=_SMALLEST_TEAM, in_pairs=True), named)
     wanted = dict(enumerate(counts or even_counts(slots, machines, form(schedule, named).sides)))
     held = dict(_dealt(((0, slots),), everyone, wanted))
-    away = {place for place, machine in enumerate(machines) if machine.id in following}
+    places, away = {machine.id: place for place, machine in enumerate(machines)}, set[int]()
+    added = dict.fromkeys(wanted, 0.0)  # As a share of each place's own slots.
 
     def workers(places: Collection[int]) -> int:
         return sum(machines[place].workers for place in places)
 
-    zones = [set(zone) for zone in schedule.zones(named) if away.intersection(zone)]
-    if any(workers(zone & away) > _MOST_COVERED * workers(zone) for zone in zones):
-        zones = [set(everyone.members)]
-    for zone in zones:
-        gone = zone & away
+    def cover(gone: set[int], others: set[int]) -> None:
         freed = tree.joined(span for place in gone for span in held.pop(place, ()))
         # The more leading bits two places have in common, the smaller a team they share.
-        far = {place: min(place ^ each for each in gone) for place in zone - gone}
-        takers = sorted(far, key=lambda x: (far[x] // schedule.team, loads[x : x + 1], far[x]))
+        far = {place: min(place ^ each for each in gone) for place in others}
+        takers = sorted(
+            far, key=lambda x: (added[x], far[x] // schedule.team, loads[x : x + 1], far[x])
+        )
         weights = [wanted[place] for place in takers]
         shares = _in_proportion(tree.size(freed), weights if any(weights) else [1] * len(takers))
         for place, spans in _dealt(freed, everyone, dict(zip(takers, shares, strict=True))):
             held[place] = tree.joined((*held.get(place, ()), *spans))
+            added[place] += tree.size(spans) / max(wanted[place], 1)
+
+    for wave in set(following).difference(*waves), *waves:
+        leaving = {places[agent] for agent in wave if agent in places}
+        away |= leaving
+        zones = [set(zone) for zone in schedule.zones(named) if leaving.intersection(zone)]
+        if any(workers(zone & away) > _MOST_COVERED * workers(zone) for zone in zones):
+            zones = [set(everyone.members)]
+        for zone in zones:
+            cover(zone & leaving, zone - away)
     return [held.get(place, ()) for place in range(len(machines)) if place not in away]
+
+
+def next_waves(last: Directive, following: Sequence[int]) -> tuple[tuple[int, ...], ...]:
+    """The waves that move none of the slots which the `last` directive has given to the others."""
+    earlier = (tuple(agent for agent in wave if agent in following) for wave in last.waves)
+    new = tuple(agent for agent in following if agent not in last.following)
+    return tuple(filter(None, (*earlier, new)))
 
 
 def _dealt(free: Spans, team: Team, counts: Mapping[int, int]) -> Iterator[tuple[int, Spans]]:

@@ -95,6 +95,7 @@ class Directive(Record, frozen=True, tag=True):
     counts: tuple[int, ...] | None = None  # With `balance`, each place's slots. Empty means even.
     # The rest is for `balance` too. See `protocol.leader.membership.cover`.
     following: tuple[int, ...] = ()  # The ids of the machines that hold no slot and have no vote.
+    waves: tuple[tuple[int, ...], ...] = ()  # Those of them that have left within this step.
     loads: bytes = b""  # While some do, how busy each place is. The least busy cover first.
     covers: bool = False  # The step does not wait for a new worker that has yet to be admitted.
     lingers: bool = False  # Workers stay in their loop over the parts, in case they must cover.
@@ -118,7 +119,8 @@ class Directive(Record, frozen=True, tag=True):
     audit: Audit | None = None
     self_test: bool = False  # See `Go`.
     budget: Budget | None = None  # In a sharded job, once the ledger has its sizes.
-    # Numbers the way in which the slots are dealt. It rises with each view, and holds the term.
+    # Numbers the way in which the slots are dealt. It holds the term, and rises with each view
+    # and each wave.
     dealing: int = 0  # Zero until this leader has dealt.
     committed: int = 0  # The dealing under which the step before has passed.
 
@@ -418,6 +420,7 @@ class Heartbeat(Record, frozen=True, tag=True):
     start: Start | None = None
     trouble: str = ""  # Why this view cannot go on.
     unreachable: tuple[int, ...] = ()
+    is_cut_off: bool = False  # Its only trouble is that it cannot reach those.
     failure: ExitOrder | None = None  # Why the job cannot go on.
     vote: Vote | None = None
     saved: Saved | None = None

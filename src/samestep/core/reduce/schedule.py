@@ -7,13 +7,16 @@ a machine whose slots make up one subtree sends and receives about 2V, whatever 
 
 A long vector goes in waves, which are all cut alike. A wave is measured in cells, and each of the
 smallest teams divides the cells among its members by their shares. A member's run is its slice.
+A member sends all but its slice once for each of its subtrees, so more of those make it smaller.
 """
 
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import lru_cache
 from itertools import accumulate, pairwise
+from math import fsum
 
 from samestep.core.reduce.teams import Team
 from samestep.core.reduce.tree import Spans, cover_all
@@ -76,7 +79,11 @@ class Router:
         fine = machines <= 2 * count or count < self._largest
         cells = self._largest * (_CELLS if fine else min(2 * count // self._largest, _CELLS))
         for team in self._smallest:
-            self._starts[team.members[0]] = _slice_starts(team.members, shares, cells)
+            weights = [float(shares[each] if shares else 1) for each in team.members]
+            if self.gives_all_a_slice(size):
+                subtrees = tuple(max(len(self._subtrees_of((x,))), 1) for x in team.members)
+                weights = [a * b for a, b in zip(weights, _level_slices(subtrees), strict=True)]
+            self._starts[team.members[0]] = _slice_starts(weights, cells)
         if self.gives_all_a_slice(size):
             firsts = self._chunk_starts(cells, count)
             lengths = [stop - start for start, stop in pairwise([*firsts, cells])]
@@ -170,8 +177,27 @@ def star(
     ]
 
 
-def _slice_starts(members: Sequence[int], shares: bytes, cells: int) -> list[int]:
+@lru_cache(maxsize=256)
+def _level_slices(subtrees: tuple[int, ...]) -> list[float]:
+    """The slices at which the busiest link in a team carries least, given its members' subtrees.
+
+    With a slice s, a member of k subtrees sends k(1 - s) + s(members - 1) vectors, and receives
+    1 - s + s(all subtrees - k). In a team so small that a slice spares sending, all are equal.
+    """
+    others, total = len(subtrees) - 1, sum(subtrees)
+    if min(subtrees) == max(subtrees) or max(subtrees) >= others:
+        return [1.0] * len(subtrees)
+
+    def slices(load: float) -> list[float]:
+        most = (min((load - k) / (others - k), (load - 1) / (total - k - 1)) for k in subtrees)
+        return [max(each, 0.0) for each in most]
+
+    hundredths = bisect_left(range(100 * total), 1.0, key=lambda x: fsum(slices(x / 100)))
+    return slices(hundredths / 100)
+
+
+def _slice_starts(weights: Sequence[float], cells: int) -> list[int]:
     """The first cell of each member's slice. Each has a cell at least, so that it can be timed."""
-    *ends, total = accumulate((shares[each] if shares else 1 for each in members), initial=0)
-    free = cells - len(members)
+    *ends, total = accumulate(weights, initial=0.0)
+    free = cells - len(weights)
     return [place + round(free * end / total) for place, end in enumerate(ends)]

@@ -6,8 +6,11 @@ So do those whose sharded gradients have been freed.
 
 With `balance`, a worker that has run out of slots *lingers*: its last claim is not answered until
 the other machines have contributed too. If one of them is covered meanwhile, the worker is still in
-its loop over the parts, and adds that machine's slots to what it has computed.
+its loop over the parts, and adds that machine's slots to what it has computed. If its body has
+returned by then, it runs the body for those slots alone, and its first contributions are kept.
 """
+
+from collections.abc import Collection
 
 from msgspec.structs import replace
 
@@ -16,7 +19,7 @@ from samestep.core.messages.agents import Action, Directive, Trust
 from samestep.core.messages.audits import Duty
 from samestep.core.messages.workers import Assignment, GiveDigests, Go, SlotClaim, Slots
 from samestep.core.order.steps import slots_at
-from samestep.core.reduce.tree import Span, Spans, cut, size
+from samestep.core.reduce.tree import Span, Spans, cut, size, without
 from samestep.protocol.audit_plan import duty_of
 from samestep.protocol.layout import MachineLayout
 from samestep.protocol.member.local_workers import LocalWorkers
@@ -120,22 +123,27 @@ class Assignments:
             else:
                 worker.run.assignment = replace(worker.run.assignment, shared=assignment.shared)
                 kept.append((worker, assignment))
+        ended: dict[Worker, WorkerRun] = {}
         if claims and fresh and not self._deal(layout):
-            for worker, _ in kept:  # The runs that are kept stand in the way.
+            ended = self._deal_to_ended(layout) if resumes else {}
+            again = [pair for pair in kept if pair[0] in ended] or kept  # Those stand in the way.
+            for worker, _ in again:
                 worker.set_run(None)
-            due += kept
-            self._deal(layout)
-        again = [worker for worker, _ in due if worker.ran == step]
-        if once and again and directive.action is Action.RUN:
-            raise WouldRepeat(again)
+            due += again
+            if not ended:
+                self._deal(layout)
+        repeating = [worker for worker, _ in due if worker.ran == step]
+        if once and repeating and directive.action is Action.RUN:
+            raise WouldRepeat(repeating)
         for worker, assignment in due:
             self._runs += 1
             slots = () if claims else layout.slots_by_local_rank[worker.local_rank]
-            worker.set_run(
-                WorkerRun(
-                    self._runs, assignment, slots, checks=check, stands_in=stands_in, keeps_all=once
-                )
+            run = WorkerRun(
+                self._runs, assignment, slots, checks=check, stands_in=stands_in, keeps_all=once
             )
+            if first_run := ended.get(worker):
+                run.slots, run.contributions = first_run.slots, [*first_run.contributions]
+            worker.set_run(run)
             is_new = thorough or not worker.trusted
             # At a new step, the leader asks for a check if it may ask for a checkpoint next.
             may_save = directive.save or (
@@ -222,17 +230,30 @@ class Assignments:
             shared=(),
         )
 
-    def _deal(self, layout: MachineLayout) -> bool:
-        """Shares out the slots that no run has.
+    def _deal_to_ended(self, layout: MachineLayout) -> dict[Worker, WorkerRun]:
+        """Deals the free slots to workers whose bodies have returned, and returns their runs.
+
+        A proof's and an audit's digests would be lost, and a sharded gradient has been freed.
+        """
+        runs = {x: x.run for x in self._local_workers.all if x.run}
+        free = size(layout.own_slots) - sum(size(run.slots) for run in runs.values())
+        able = [pair for pair in runs.items() if _may_be_added_to(pair[1])]
+        ended = dict(able[:free])
+        return ended if ended and self._deal(layout, ended) else {}
+
+    def _deal(self, layout: MachineLayout, ended: Collection[Worker] = ()) -> bool:
+        """Shares out the slots that no run has. The `ended` workers begin a further run.
 
         Returns False if no worker can take them, or if they are too few for each to have one.
         """
         workers = self._local_workers.all
         taken = {worker.local_rank: worker.run.slots for worker in workers if worker.run}
         closed = [x.local_rank for x in workers if x.absent or (x.run and not x.run.takes_slots)]
+        left = without(layout.own_slots, [x for each in ended for x in taken.pop(each.local_rank)])
+        closed = [each for each in closed if workers[each] not in ended]
         cores = 0 if self._local_workers.needs_parts else layout.view.machines[layout.place].cores
-        self._local_workers.dealer.deal(layout.own_slots, taken, closed, cores, layout.width)
-        free = size(layout.own_slots) - sum(map(size, taken.values()))
+        self._local_workers.dealer.deal(left, taken, closed, cores, layout.width)
+        free = size(left) - sum(map(size, taken.values()))
         all_work = layout.all_work or self._local_workers.needs_parts
         owed = len(self._local_workers.present) - len(taken) if all_work else 0
         return free >= owed and (not free or len(closed) < len(workers))
@@ -251,6 +272,12 @@ def _has_records(directive: Directive, layout: MachineLayout, start: Start | Non
         return False
     slots = cut(directive.slots, layout.world_size, directive.witness)
     return bool(slots) and all(slots.start < size for _, size in start.settings.global_batch)
+
+
+def _may_be_added_to(run: WorkerRun) -> bool:
+    if run.done is None or run.leaves_given or run.keeps_all:
+        return False
+    return not (run.done.findings.work or run.done.report)
 
 
 def _serves(old: Assignment, new: Assignment) -> bool:

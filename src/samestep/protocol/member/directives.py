@@ -2,7 +2,8 @@
 
 Directives may be lost, repeated or reordered, so only one that is newer than the last is heeded.
 There is no separate message for a commit. When a directive of the same view names a later step,
-the step that this machine voted for is in the ledger, and only then do the workers move on.
+the step that this machine voted for is in the ledger, and only then do the workers move on. If it
+has passed under another dealing than this machine's vote, the machine follows instead.
 """
 
 from samestep.core.entries import NextView, StateSource, View
@@ -89,6 +90,7 @@ class Directives:
             return
         if view is not None and new_view:
             self._commit_before(view)
+        is_dealt_again = directive.dealing > context.dealing and not new_view
         context.dealing = max(context.dealing, directive.dealing)
         if view is not None and new_view:
             self._enter(view)
@@ -106,10 +108,12 @@ class Directives:
                 local_workers.replace(worker, is_sound=True)
         if relay:
             self._relay(directive)
-        attempt = context.attempt
-        if attempt is not None and attempt.vote is not None and directive.step > context.step:
-            assert attempt.vote.dealing == directive.committed
+        attempt, has_passed = context.attempt, directive.step > context.step
+        if attempt and attempt.vote and has_passed and attempt.vote.dealing == directive.committed:
             self._steps.commit(attempt, replayed=old.replayed)
+        elif is_dealt_again:
+            self._steps.deal_again()
+        self._heartbeats.forget_links_to(directive.following)
         if self._has_lost_unproven(directive) or directive.void or directive.voids > self._voids:
             self._voids = max(self._voids, directive.voids)
             self._steps.void()
@@ -135,7 +139,8 @@ class Directives:
         view, (step, agents) = self._context.view, self._unproven
         if view is None:
             return False
-        is_lost = step == self._context.step and not agents.issubset(x.id for x in view.machines)
+        at_work = (each.id for each in contributors(view, directive.following))
+        is_lost = step == self._context.step and not agents.issubset(at_work)
         if directive.action is Action.RUN and directive.witness is not None:
             self._unproven = directive.step, {*view.needy, *view.behind} - {*directive.following}
         elif is_lost or directive.step > step:

@@ -33,6 +33,7 @@ class Heartbeats:
         self.run = Enrolled(run)
         self.own_policy = own_policy  # The options that this agent was started with.
         self.trouble = ""  # Why this view cannot go on.
+        self._is_cut_off = False  # See `Heartbeat`.
         self.failure: ExitOrder | None = None  # Why the job cannot go on.
         self._misfit: Misfit | None = None
         self.followed = False
@@ -82,11 +83,11 @@ class Heartbeats:
 
     # News for the leader.
 
-    def abort(self, trouble: str) -> None:
+    def abort(self, trouble: str, *, is_cut_off: bool = False) -> None:
         """Asks for a new view. Only the first trouble in each view is reported."""
         self._context.meetings.review()  # The trouble may be that a worker has gone.
-        if not self.trouble:
-            self.trouble = trouble
+        if not self.trouble or (self._is_cut_off and not is_cut_off):
+            self.trouble, self._is_cut_off = self.trouble or trouble, is_cut_off
             self.send()
 
     def fail(self, halt: MustHalt) -> None:
@@ -97,8 +98,9 @@ class Heartbeats:
             self.send()
 
     def unreachable(self, machine: Machine, reason: str) -> None:
-        me = self._context.me
-        self._link_failed(machine, f"{me.address} cannot reach {machine.address}: {reason}")
+        trouble = f"{self._context.me.address} cannot reach {machine.address}: {reason}"
+        view = self._context.view  # In a sharded job, a follower may still have pieces to give.
+        self._link_failed(machine, trouble, is_cut_off=bool(view and not view.shards))
 
     def damaged(self, sender: int) -> None:
         view, me = self._context.view, self._context.me
@@ -107,7 +109,7 @@ class Heartbeats:
                 way = f"from {machine.address} to {me.address}"
                 self._link_failed(machine, f"data was damaged on its way {way}")
 
-    def _link_failed(self, machine: Machine, trouble: str) -> None:
+    def _link_failed(self, machine: Machine, trouble: str, *, is_cut_off: bool = False) -> None:
         view, me, workers = self._context.view, self._context.me, self._context.local_workers.all
         following = self._context.directive.following
         needed = view.machines + view.donors * (self._context.step <= view.start) if view else ()
@@ -118,7 +120,7 @@ class Heartbeats:
             self._unreachable.add(machine.id)
             # Finished workers need no peer any more, and their peers may well have exited.
             if not (workers and all(worker.finished for worker in workers)):
-                self.abort(trouble)
+                self.abort(trouble, is_cut_off=is_cut_off)
 
     def report_saved(self, saved: Saved) -> None:
         self._saved = saved
@@ -136,9 +138,14 @@ class Heartbeats:
         self.is_drained = True
         self.take_notice(within_s)
 
+    def forget_links_to(self, following: tuple[int, ...]) -> None:
+        """No attempt needs these machines now."""
+        if self._is_cut_off and self._unreachable.issubset(following):
+            self.trouble, self._is_cut_off, self._unreachable = "", False, set()
+
     def forget_trouble(self) -> None:
         """Call on entering a new view."""
-        self.trouble, self._unreachable = "", set()
+        self.trouble, self._is_cut_off, self._unreachable = "", False, set()
         # If the leader has not voided the step's earlier results, the next try meets them again.
         if self.failure and self.failure.cause is Cause.OTHER_RETRY:
             self.failure = None
@@ -168,6 +175,7 @@ class Heartbeats:
             loose=tuple(self._port.disk.loose()),
             trouble=self.trouble,
             unreachable=tuple(self._unreachable),
+            is_cut_off=self._is_cut_off,
             failure=self.failure,
             misfit=self._misfit if self.failure else None,
             vote=attempt.vote if attempt and idle else None,

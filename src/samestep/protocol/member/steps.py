@@ -65,6 +65,15 @@ class Steps:
         self.supplier.begin_view()
         self.follower.fetcher.begin_view()
 
+    def deal_again(self) -> None:
+        """The step's sums begin anew. Its runs go on, and so does a copy of the state."""
+        context = self._context
+        if context.attempt is not None:
+            context.attempt.close()
+        context.attempt = None
+        self._port.data.move_to(context.dealing, context.step)
+        context.note_progress()
+
     def commit(self, attempt: Attempt, *, replayed: bool) -> None:
         """Tells the workers that the current step is committed, and moves to the next one."""
         local_workers = self._context.local_workers
@@ -214,6 +223,8 @@ class Steps:
             if (step := follower.restore()) is None:
                 return
             self._begin_step(step)
+            if context.me.id in context.directive.donors:  # Or it may be covered as having none.
+                self._heartbeats.send()
         context.following_at = self._port.now()
         self.advance()
 
@@ -320,7 +331,7 @@ class Steps:
         if (width := self._width(view)) is None:
             return
         survivor = view.survivor if step < view.ahead else None
-        wanted = directive.slots, *shared, survivor, width, context.dealing
+        wanted = directive.slots, *shared, survivor, width, context.dealing, directive.waves
         if self._plans is None or self._plans.layout.given != wanted:
             self._plans = Plans(
                 MachineLayout(view, place, *wanted), lambda: context.pieces.placement

@@ -1,8 +1,9 @@
 """Watches a running view for a reason to change its machines, which is done between two steps."""
 
 from samestep.core.entries import Compared, Matched, View
+from samestep.core.messages.agents import Action
 from samestep.protocol.leader.membership import departures, entering
-from samestep.protocol.leader.membership.cover import Cover
+from samestep.protocol.leader.membership.cover import Cover, Relief
 from samestep.protocol.leader.recovery import carried, shards
 from samestep.protocol.leader.recovery.plan import ends_unmatched
 from samestep.protocol.leader.recovery.roll_call import EndOfView
@@ -75,7 +76,7 @@ class Changes:
         is_free = step == term.history.cursor and not needs_all
         return self._swap() if is_free else None
 
-    def review_notices(self, elapsed_s: float, *, voted: bool) -> EndOfView | None:
+    def review_notices(self, elapsed_s: float, *, voted: bool) -> EndOfView | Relief | None:
         """Ends the view within a step if its leavers have no state, or would not see its end."""
         term, cover, step = self._term, self._cover, self._term.directive.step
         departures.review(term)
@@ -91,10 +92,10 @@ class Changes:
         is_late = departures.outlasts_notice(term, cover.lateness.usual_s, elapsed_s)
         if voted or not is_late:
             return None
-        may_cover = cover.is_on(step) and not cover.recalls(step) and cover.may_lose(going)
-        if may_cover and cover.covers_late and step > self._view.start and not term.directive.save:
-            reason = "the others cover for machines whose notice is short"
-            return EndOfView(reason, planned=True, late=tuple(sorted(going)))
+        at_work = sorted(going.difference(cover.following))
+        is_plain = term.directive.action is Action.RUN and not term.directive.save
+        if is_plain and cover.may_relieve(at_work, step):
+            return Relief(tuple(at_work), "a short notice")
         return self._departure()
 
     def part(self, tally: Tally) -> Matched | Compared | EndOfView:

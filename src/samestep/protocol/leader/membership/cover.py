@@ -1,7 +1,8 @@
 """With `balance`, which machines follow: they keep their ranks, but hold no slot and have no vote.
 
     A machine                   When                                     How
-    follows                     it is late, or behind at a roll call     in a new view
+    follows                     it is silent, late or about to go        in a new dealing
+    follows                     it is behind at a roll call              in a new view
     follows                     it lacks workers, or must restore one    between two steps
     contributes again           it has caught up                         between two steps
     contributes, as an entrant  its new workers wait in `join`           between two steps
@@ -22,20 +23,20 @@ that step, which a follower with an older state would run, and then have nothing
 In a sharded job only the machines that are `behind` follow, and none is let go. See `entering.py`.
 """
 
-from collections import Counter
 from collections.abc import Collection, Iterable, Sequence
 from itertools import chain
+from typing import NamedTuple
 
 from samestep.core.entries import Machine, Policy, Recover, StateSource, View
 from samestep.core.messages.agents import Heartbeat, Trust
 from samestep.core.roles import Role
 from samestep.protocol.history import History
-from samestep.protocol.layout import contributors
+from samestep.protocol.layout import contributors, seats_of
 from samestep.protocol.leader.membership.entrants import Entrants
 from samestep.protocol.leader.membership.laggards import Laggards
 from samestep.protocol.leader.membership.roles import Move, Roles
 from samestep.protocol.leader.membership.roster import Roster
-from samestep.protocol.leader.recovery.carried import is_needed_by_all
+from samestep.protocol.leader.recovery.carried import is_needed_by_all, keepers
 from samestep.protocol.leader.steps.lateness import Lateness
 
 # Each machine keeps up to this much of results for followers, but no fewer and no more steps.
@@ -44,10 +45,14 @@ KEPT_BYTES, LEAST_KEPT_STEPS, MOST_KEPT_STEPS = 1 << 30, 4, 10_000
 _CATCH_UP_S = 0.05  # A follower that is no further behind, or by one step, has caught up.
 _SOON_STEPS = 2  # A late machine that goes on within this many steps was hardly worth covering.
 _SILENT_HEARTBEATS = 3
-_TRIES = (
-    2  # To cover the same machines at one step. Each try is a view, which begins the deadline anew.
-)
 _LINGER_S = 0.02  # A shorter step costs little to compute again, and would feel the extra message.
+
+
+class Relief(NamedTuple):
+    """The others are to take these machines' slots now."""
+
+    agents: tuple[int, ...]
+    cause: str
 
 
 def may_cover(history: History, policy: Policy) -> bool:
@@ -72,8 +77,7 @@ class Cover:
         self._recalls_at: int | None = None
         self._laggards = Laggards()
         self._late_at: dict[int, int] = {}  # The step at which each was lately found late.
-        # A step, and how often each set of machines was late there.
-        self._tried_at, self._tries = -1, Counter[frozenset[int]]()
+        self._silent: dict[int, Heartbeat | None] = {}  # Those of this step, and their last word.
         self._check_until = -1
         self._put_off_at: float | None = None  # See `has_held_up`.
         self._lingers_from, self._rest_steps = 0, 100
@@ -174,9 +178,9 @@ class Cover:
     def found_late(self, agents: Collection[int], step: int) -> None:
         self.entrants.were_late([each for each in agents if self._fresh(each)])
         self._late_at |= dict.fromkeys(agents, step)
-        if self._tried_at != step:
-            self._tried_at, self._tries = step, Counter()
-        self._tries[frozenset(agents)] += 1
+
+    def found_silent(self, agents: Collection[int]) -> None:
+        self._silent |= {agent: self._roster.heartbeats.get(agent) for agent in agents}
 
     def next_step(
         self, step: int, result_bytes: int, *, needs_all: bool, recall: bool = False
@@ -275,12 +279,21 @@ class Cover:
         steps = {x.machine.id: x.step for x in heard if x and any(x.trust)}
         self._laggards.review(steps, step, now, self._roster.policy.machine_timeout_s)
 
-    def has_tried(self, agents: Collection[int]) -> bool:
-        """Whether covering just these machines has failed too often at this step.
+    def may_relieve(self, agents: Collection[int], step: int) -> bool:
+        """Whether a new dealing may leave these machines out of a step that has begun.
 
-        A roll call may find no plan that leaves them behind, as when one is a keeper.
+        Another must be sure to have its state. And a roll call could keep a keeper's workers only
+        by going back, if it or a machine before it lagged.
         """
-        return self._tried_at == self._history.cursor and self._tries[frozenset(agents)] >= _TRIES
+        if not (self.covers_late and self.is_on(step)) or self.recalls(step):
+            return False
+        rest = self._heartbeats([each for each in self.contributors if each.id not in agents])
+        level = (each for each in rest if each.holds == step or not each.follower.followed)
+        if not (self.may_lose(agents) and any(Trust.TRUSTED in each.trust for each in level)):
+            return False
+        ranks = keepers(self._history, self._roster.policy, self._history.checks.common)
+        before = seats_of(self._view.machines)[: max(ranks) + 1] if ranks else ()
+        return not any(agent in agents for agent, _ in before)
 
     def is_awaited(self, agent: int) -> bool:
         """Whether covering this machine for being late is known to be of no use."""
@@ -309,7 +322,9 @@ class Cover:
         heartbeats = ((self._fresh(each), at) for each, at in recent.items())
         wrong = any(x and (x.follower.caught_up or x.step > at) for x, at in heartbeats)
         self._late_at = {} if wrong else recent
-        self.lateness.step_passed(guessed_wrong=wrong)
+        silent, self._silent, heard = self._silent, {}, self._roster.heartbeats
+        is_back = any(heard.get(agent, last) is not last for agent, last in silent.items())
+        self.lateness.step_passed(guessed_wrong=wrong, heard_again=is_back)
 
     @property
     def _stateless(self) -> set[int]:

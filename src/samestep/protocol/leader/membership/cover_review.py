@@ -1,15 +1,27 @@
-"""With `balance`, watches one attempt for a reason to change who follows before the step ends."""
+"""With `balance`, watches one attempt for a reason to change who follows before the step ends.
+
+A contributor comes under suspicion if it has missed its heartbeats, if a peer cannot reach it, or
+if the step is overdue. All agents are then asked to report at once, so that machines which have
+gone together are covered together.
+"""
+
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from samestep.core.messages.agents import Heartbeat
 from samestep.protocol.leader.integrity.audits import extra_work
-from samestep.protocol.leader.membership.cover import Cover
+from samestep.protocol.leader.membership.cover import Cover, Relief
 from samestep.protocol.leader.recovery.roll_call import EndOfView
 from samestep.protocol.leader.term import Term
 
 _CHECKPOINT_STEPS = 3  # Copying the state for a checkpoint may take as long as this many steps.
 _POLLS = 8  # While a step stays overdue, the agents are asked again after this fraction of its age.
+
+
+class _Poll(NamedTuple):
+    serial: int
+    at: float
 
 
 class CoverReview:
@@ -18,7 +30,24 @@ class CoverReview:
     def __init__(self, term: Term, cover: Cover) -> None:
         self._term, self._cover = term, cover
         self._opened, self._opened_at = term.directive.serial + 1, term.port.now()
-        self._poll: tuple[int, float] | None = None  # The last call for reports: serial and time.
+        self._poll: _Poll | None = None  # The last call for reports.
+        self._idle_from: int | None = None  # See `all_idle`.
+        self._blamed: dict[int, str] = {}  # Those that a peer cannot reach, with its words.
+
+    def excused(self, heartbeat: Heartbeat) -> Heartbeat:
+        """Takes a failed link out of it, unless the machine at the other end cannot be covered."""
+        cover, step = self._cover, self._term.directive.step
+        if not heartbeat.is_cut_off:
+            return heartbeat
+        blamed = set(heartbeat.unreachable).difference(cover.following)
+        is_at_work = heartbeat.machine.id in self._term.members
+        is_at_work &= heartbeat.machine.id not in cover.following
+        if blamed and not (is_at_work and cover.may_relieve(blamed, step)):
+            return heartbeat
+        if not blamed <= self._blamed.keys():
+            self._poll = None  # An earlier answer proves nothing.
+        self._blamed = dict.fromkeys(blamed, heartbeat.trouble) | self._blamed
+        return replace(heartbeat, trouble="")
 
     def follower_needed(self) -> EndOfView | None:
         """Ends the view if the program has left its loop, or a checkpoint would pass a rank by."""
@@ -32,50 +61,91 @@ class CoverReview:
         cover.need_all(self._term.directive.step)
         return EndOfView("the step needs every rank", planned=True)
 
-    @property
     def all_idle(self) -> bool:
-        return sum(each.activity.idle for each in self._since(self._opened)) == len(
-            self._cover.contributors
-        )
+        """Each must say so twice, since one that has gone since it did would explain the wait."""
+        heard = self._since(self._idle_from or self._opened)
+        if sum(each.activity.idle for each in heard) < len(self._cover.contributors):
+            return False
+        if self._idle_from is None:
+            self._idle_from = self._ask()
+            return False
+        return True
 
-    def contributor_late(self) -> EndOfView | None:
-        """Once the step is overdue, asks who is waiting, and ends the view to cover the rest."""
+    def contributor_late(self) -> Relief | EndOfView | None:
+        """Asks for reports while a contributor is under suspicion, and then judges by them."""
         term, cover, lateness = self._term, self._cover, self._cover.lateness
         step, now = term.directive.step, term.port.now()
         if not cover.covers_late:
-            return None
+            return self._link_fault()
         if cover.waits_in_vain(step) and not self._left:
             return EndOfView("the others cover for workers that have yet to join", planned=True)
         agents = [machine.id for machine in cover.contributors]
         if len(agents) < 2 or not cover.is_on(step) or cover.recalls(step) or self._left:
-            return None
+            return self._link_fault()
         is_due = cover.entrants.are_overdue(now - self._opened_at)
-        if is_due and (late := cover.without_state()) and (end := self._cover_for(late)):
-            return end
+        if is_due and (relief := self._of_late(cover.without_state())):
+            return relief
         work = cover.work(step) + _CHECKPOINT_STEPS * (term.checkpoint_schedule.step is not None)
-        work += extra_work(term)
-        if not (overdue_s := lateness.overdue_s(now - self._opened_at, work=work)):
+        overdue_s = lateness.overdue_s(now - self._opened_at, work=work + extra_work(term))
+        suspects = self._blamed.keys() | self._silent(agents)
+        if not (overdue_s or suspects):
+            self._poll = None
             return None
         if self._poll is not None:
-            answers, asked_s = self._since(self._poll[0]), now - self._poll[1]
+            answers, asked_s = self._since(self._poll.serial), now - self._poll.at
             if len(answers) < len(agents) and asked_s < lateness.answer_s:
                 return None
-            if end := self._cover_for(lateness.late(agents, answers, step, overdue_s)):
-                return end
+            late = lateness.late(agents, answers, step, overdue_s) if overdue_s else []
+            unheard = set(agents).difference(each.machine.id for each in answers)
+            if relief := self._of_gone(unheard, suspects) or self._of_late(late):
+                return relief
+            if fault := self._link_fault():
+                return fault
             if asked_s < (now - self._opened_at) / _POLLS:
                 return None
-        term.tell_all(replace(term.directive, inquire=True))
-        self._poll = term.directive.serial, now
+        self._poll = _Poll(self._ask(), now)
         return None
 
-    def _cover_for(self, late: list[int]) -> EndOfView | None:
-        term, cover = self._term, self._cover
-        is_vain = cover.has_tried(late) or any(map(cover.is_awaited, late))
-        if not late or is_vain or not cover.may_lose(late):
+    def _ask(self) -> int:
+        """Calls for reports, and returns that directive's serial."""
+        self._term.tell_all(replace(self._term.directive, inquire=True))
+        return self._term.directive.serial
+
+    def _silent(self, agents: list[int]) -> set[int]:
+        """Until the others near the end of their own slots, they lose nothing by waiting."""
+        term, lateness = self._term, self._cover.lateness
+        if not lateness.usual_s:
+            return set()
+        left_s = lateness.usual_s - (term.port.now() - self._opened_at)
+        least_s = lateness.missed_heartbeats * term.roster.policy.heartbeat_s
+        return self._quiet(agents, least_s if term.directive.waves else max(least_s, left_s))
+
+    def _quiet(self, agents: list[int], least_s: float) -> set[int]:
+        roster = self._term.roster
+        return {x for x in agents if x not in roster.heartbeats or roster.silence_s(x) > least_s}
+
+    def _of_gone(self, unheard: set[int], suspects: set[int]) -> Relief | None:
+        """With a suspect go the others that have neither answered, nor sent their heartbeat."""
+        cover, step = self._cover, self._term.directive.step
+        if not (gone := unheard & suspects):
             return None
-        cover.found_late(late, term.directive.step)
-        addresses = ", ".join(term.members[agent].address for agent in late[:3])
-        return EndOfView(f"the others cover for {addresses}", planned=True, late=(*late,))
+        with_others = gone | self._quiet([*unheard], self._term.roster.policy.heartbeat_s)
+        for agents in with_others, gone:
+            if cover.may_relieve(agents, step):
+                cover.found_silent(agents)
+                return Relief(tuple(sorted(agents)), "silence")
+        return None
+
+    def _of_late(self, late: list[int]) -> Relief | None:
+        cover, step = self._cover, self._term.directive.step
+        if not late or any(map(cover.is_awaited, late)) or not cover.may_relieve(late, step):
+            return None
+        cover.found_late(late, step)
+        return Relief(tuple(late), "lateness")
+
+    def _link_fault(self) -> EndOfView | None:
+        """Only a view deals with a bad link between two machines that both answer."""
+        return EndOfView(next(iter(self._blamed.values()))) if self._blamed else None
 
     @property
     def _saves(self) -> bool:

@@ -47,7 +47,6 @@ class EndOfView(NamedTuple):
     reason: str
     planned: bool = False  # No fault caused it, so `status` does not list it.
     resize: bool = False  # The next view may have another number of machines.
-    late: tuple[int, ...] = ()  # The ids of machines that are to follow in the next view.
     leaving: tuple[int, ...] = ()  # The ids of slow machines, whose places go to spares.
     has_notice: bool = False  # Those machines are not slow but going, so it cannot be put off.
     is_takeover: bool = False  # The leader is new, and the members may be within a step.
@@ -80,7 +79,7 @@ class RollCall:
         if any(each.loop.needs_own_slots for each in term.member_heartbeats):
             term.note_sharing_fails()
         # The members whose answers are not waited for.
-        self._excused = {*end.late, *term.directive.following} if cover.covers_late else set()
+        self._excused = set(term.directive.following) if cover.covers_late else set()
         self._agent_by_home = {each.home: agent for agent, each in members.items()}
         self._began_at = self._answered_at = term.port.now()
         self._complete_at: float | None = None
@@ -137,7 +136,6 @@ class RollCall:
         resize |= self._history.suspects.compares_states and 0 < len(old) < wanted
         departures.calls_off_save(self._term)
         departures.review(self._term)
-        roster.going.difference_update(self._end.late)  # They follow until the step has ended.
         if self._takes_over_step and departures.may_end_step(self._term, self._answers):
             roster.going = set()
         if self._term.stop_requested and (view := self._stop_without_unstarted()):
@@ -349,9 +347,6 @@ class RollCall:
         ]
         if not any(heartbeats[each.id].holds for each in heard):
             return None
-        on_time = [each for each in heard if each.id not in self._end.late]
-        if any(heartbeats[each.id].holds == history.cursor for each in on_time):
-            heard = on_time
         plan = plan_recovery(history, heard, heartbeats, policy, patient=True)
         if plan is None or plan.source is not StateSource.LIVE:
             return None

@@ -46,7 +46,8 @@ class Monitor:
             self._exited.add(heartbeat.machine.id)
         if heartbeat.machine.id in self._term.members or heartbeat.machine in self._sources:
             self.fault = self.fault or heartbeat.trouble
-        if heartbeat.loop.rewind and heartbeat.machine.id in self._view.behind:
+        followers = self._view.behind + self._term.directive.following
+        if heartbeat.loop.rewind and heartbeat.machine.id in followers:
             self.fault = self.fault or "a follower's pass failed, and must run again"
 
     def review(

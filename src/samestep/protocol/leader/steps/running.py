@@ -28,7 +28,7 @@ from samestep.protocol.leader.integrity import odd_states, proofs, retries, susp
 from samestep.protocol.leader.integrity.audits import Audits
 from samestep.protocol.leader.membership import departures, entering, first_rank
 from samestep.protocol.leader.membership.changes import Changes
-from samestep.protocol.leader.membership.cover import Cover
+from samestep.protocol.leader.membership.cover import Cover, Relief
 from samestep.protocol.leader.membership.cover_review import CoverReview
 from samestep.protocol.leader.recovery import carried, donors, shards, survivor
 from samestep.protocol.leader.recovery.plan import reason_to_go_back
@@ -38,6 +38,7 @@ from samestep.protocol.leader.steps.commits import state_check
 from samestep.protocol.leader.steps.monitor import Monitor
 from samestep.protocol.leader.steps.stopping import Stopping, may_save
 from samestep.protocol.leader.term import Term
+from samestep.protocol.shared_slots import next_waves
 from samestep.protocol.tally import Tally
 
 
@@ -118,7 +119,7 @@ class Running:
         vote = message if isinstance(message, Vote) else message.vote
         # A heartbeat of an older view may be a dead agent's, from before the program was changed.
         if isinstance(message, Heartbeat) and message.view == self._view.number:
-            self._monitor.hear(message)
+            self._monitor.hear(self._review.excused(message))
             if message.misfit and message.machine.id in self._term.members:
                 self._misfit = self._misfit or message
             if message.failure and message.failure.cause is Cause.OTHER_RETRY:
@@ -171,8 +172,8 @@ class Running:
             if not monitor.fault and (end := self._review.follower_needed()):
                 return end
             elapsed_s, voted = term.port.now() - self._opened_at, self._all_voted
-            if not monitor.fault and (end := self._changes.review_notices(elapsed_s, voted=voted)):
-                return end
+            if not monitor.fault and (due := self._changes.review_notices(elapsed_s, voted=voted)):
+                return self._deal_again(due) if isinstance(due, Relief) else due
             if term.stop_requested and not (term.directive.check or self._all_voted):
                 self._nears_stop = True  # If every rank hears in time, the stop saves this step.
                 term.tell_all(replace(term.directive, check=True))
@@ -220,10 +221,26 @@ class Running:
             return EndOfView(monitor.fault)
         if not (review and term.balances) or self._all_voted:
             return None
-        if term.directive.lingers and self._review.all_idle:
+        if term.directive.lingers and self._review.all_idle():
             self._cover.stop_lingering(term.directive.step)
             self.refresh()
-        return self._review.contributor_late()
+        due = self._review.contributor_late()
+        return self._deal_again(due) if isinstance(due, Relief) else due
+
+    def _deal_again(self, relief: Relief) -> EndOfView | None:
+        """A checkpoint's writers are fixed, and a stop needs every rank. So those take a view."""
+        term, agents, step = self._term, relief.agents, self._term.directive.step
+        addresses = ", ".join(term.members[agent].address for agent in agents[:3])
+        reason = f"the others cover for {addresses}{' and others' * (len(agents) > 3)}"
+        if term.directive.action is not Action.RUN or term.directive.save or term.stop_requested:
+            return EndOfView(reason, planned=True)
+        for agent in agents:
+            self._cover.roles.cover(agent)
+        self._agreement.put_off(agents)
+        term.next_dealing()
+        term.port.note(f"step {step}: {reason}, after {relief.cause}")
+        term.tell_all(self._deal(step))
+        return None
 
     def _count_votes(self, *, review: bool) -> Entry | None:
         monitor, tally = self._monitor, self._tally
@@ -344,20 +361,28 @@ class Running:
         return ends or not is_plain or history.skips(step) or policy.keeps(step)
 
     def _open(self, step: int) -> Directive:
-        """Begins an attempt at the step, and returns the directive that must be announced next."""
+        """Begins the step, and returns the directive that must be announced next."""
         term, until = self._term, self._term.roster.policy.until
         self._stopping.open(step, checked=self._tally.checked)
         if step == self._self_test_step and term.history.checks.saved:
             self._save_for_self_test(step)
         self._nears_stop = term.stop_requested or step + 1 == until
-        self._last_tally, self._tally = self._tally, Tally(term.dealing, step)
-        self._opened_serial, self._opened_at = term.directive.serial + 1, term.port.now()
+        self._last_tally, self._opened_at = self._tally, term.port.now()
         self._marks = not self._view.shards and survivor.has_unmarked(term, self._cover.following)
         self._counts = entering.counts(term, self._cover, self._view, step)
         if self._cover.entrants.shares:
             slots = recorded.slots if (recorded := term.recorded(step)) else term.history.slots
             sides = term.routing_choice.sides
             self._counts = self._cover.entrants.counts(slots, term.pace.counts, sides)
+        return self._deal(step)
+
+    def _deal(self, step: int) -> Directive:
+        """Begins an attempt, and returns the directive that must be announced next."""
+        term = self._term
+        self._tally, self._opened_serial = Tally(term.dealing, step), term.directive.serial + 1
+        has_begun = term.directive.step == step != term.unbegun and term.directive.dealing > 0
+        keeps_work = has_begun and self._cover.covers_late
+        self._waves = next_waves(term.directive, self._cover.following) if keeps_work else ()
         self._review, self._witness = CoverReview(term, self._cover), None
         if self._cover.must_prove(step) if term.balances else self._untested:
             working = [
@@ -445,6 +470,7 @@ class Running:
             witness=self._witness if witnessed else None,
             counts=(self._counts or term.pace.counts) if term.balances and step >= ahead else None,
             following=cover.following,
+            waves=self._waves,
             loads=term.pace.loads if cover.following else b"",
             covers=cover.is_on(step) and self._view.source is StateSource.LIVE,
             lingers=cover.lingers(step),

@@ -64,8 +64,6 @@ class Follower:
         given = context.view, context.directive, state.step, state.data
         for worker in workers:
             admit_worker(self._port, context.local_workers, worker, *given, follows=True)
-        if context.me.id in context.directive.donors:  # Or it may be covered for lack of a state.
-            self._heartbeats.send()
         return state.step
 
     def run(self) -> Parcel | None:
