@@ -25,6 +25,7 @@ from samestep.core.messages.saving import Saved, digest_of_pieces
 from samestep.core.messages.shards import (
     Build,
     Declared,
+    Decode,
     NewWeights,
     PieceDone,
     PieceSum,
@@ -102,6 +103,10 @@ def difference_of(piece, old, new):
     return np.frombuffer(HEAD.pack(*ends) + coded.tobytes(), np.uint8).copy()
 
 
+def decoded(piece, difference):
+    return np.resize(difference, HEAD.size + 4 * LENGTHS[piece])
+
+
 class ShardedWorker(LendingWorker):
     def _join(self, joined):
         self._say(joined)
@@ -125,9 +130,12 @@ class ShardedWorker(LendingWorker):
                 self._sum = data
             case Update(piece, writing):
                 self._update(piece, writing, data)
+            case Decode(piece):
+                self._decode(piece, self._sum, data)
             case NewWeights(piece):
                 old, new = (referee.piece_at(x, piece) for x in (self.step, self.step + 1))
-                is_right = new is None or np.array_equal(data, difference_of(piece, old, new))
+                right = data if new is None else difference_of(piece, old, new)
+                is_right = any(np.array_equal(data, x) for x in (right, decoded(piece, right)))
                 require(is_right, f"{self.address} got wrong weights for piece {piece}")
                 self._new.append(piece)
             case Committed():
@@ -135,6 +143,13 @@ class ShardedWorker(LendingWorker):
                 wanted = changed(self.step, task.slots) if task.action is Action.RUN else []
                 require(sorted(self._new) == wanted, f"{self.address} missed new weights")
                 self._new = []
+
+    def _decode(self, piece, coded, room):
+        require(self.go and not self._body, f"{self.address} got a difference in mid-step")
+        self.world.events["difference decoded for all"] += 1
+        room[:] = decoded(piece, coded)
+        answer = [room] * bool(Ends.of(coded).result % 8)  # Now and then it cannot.
+        self._work(0.001, self._say, PieceDone(0, None), *answer)
 
     def _update(self, piece, writing, state):
         def end():

@@ -39,7 +39,7 @@ class Build(Record, frozen=True, tag=True):
 
 
 class PieceSum(Record, frozen=True, tag=True):
-    """Comes with the sum for the `Update` that follows."""
+    """Comes with the sum for the `Update` that follows, or the difference for a `Decode`."""
 
 
 class Writing(IntEnum):
@@ -58,6 +58,12 @@ class Update(Record, frozen=True, tag=True):
     link_rate: float = 0.0  # For a trial's difference. See `link_rate` in `protocol.ports`.
 
 
+class Decode(Record, frozen=True, tag=True):
+    """Comes with room for a difference that has the new weights whole, for the other workers."""
+
+    piece: int
+
+
 class SeekFlip(Record, frozen=True, tag=True):
     """Comes with a piece's state. Asks whether one flipped bit explains this `Finding.gap`."""
 
@@ -72,9 +78,10 @@ class Totals(Record, frozen=True):
 
 
 class PieceDone(Record, frozen=True, tag=True):
-    """Answers `Build`, `Update` or `SeekFlip`. It comes with the state if that is in new memory.
+    """Answers any order but `NewWeights`. It comes with the state if that is in new memory.
 
-    If the state was written nowhere, it comes with the new weights' difference. See `ends`.
+    If the state was written nowhere, it comes with the new weights' difference. See `ends`. After
+    a `Decode` it comes with the room, unless that has failed.
     """
 
     weights: int  # Their checksum.
@@ -115,5 +122,5 @@ class DropRun(Record, frozen=True, tag=True):
     """Abandons the run at once, since a step function may have changed the state for a moment."""
 
 
-ToHolder = Build | PieceSum | Update | SeekFlip | NewWeights | Room | DropRun
+ToHolder = Build | PieceSum | Update | Decode | SeekFlip | NewWeights | Room | DropRun
 FromHolder = Declared | PieceDone | RoomWanted

@@ -51,7 +51,7 @@ def make(
 
 
 def applied(difference: Bytes, size: int, width: int, read_base: Callable[[], Bytes]) -> Bytes:
-    """The `size` bytes of the result. It may write to what `read_base` returns."""
+    """The `size` bytes of the result. If they are coded, they take the place of `read_base()`."""
     ends, weights = Ends.of(difference), difference[HEAD.size :]
     if len(weights) != size:
         coded, weights = weights, read_base()

@@ -17,6 +17,7 @@ from samestep.core.blocks import block_of
 from samestep.core.errors import UsageError
 from samestep.core.messages.shards import (
     Build,
+    Decode,
     NewWeights,
     PieceDone,
     PieceSum,
@@ -27,7 +28,7 @@ from samestep.core.messages.shards import (
 )
 from samestep.core.reduce.arithmetic import checksum
 from samestep.core.shards.cut import Segment
-from samestep.core.shards.ends import Ends
+from samestep.core.shards.ends import HEAD, Ends
 from samestep.state import piece_file
 from samestep.state.flips import is_one_flip_away, totals_of
 from samestep.state.tensors import aligned_empty
@@ -55,7 +56,7 @@ class Piece:
 
 
 First = Callable[[Piece], Mapping[str, Any]]
-_Order = Build | PieceSum | Update | SeekFlip | NewWeights
+_Order = Build | PieceSum | Update | Decode | SeekFlip | NewWeights
 _LOOK_S = 0.001  # How often it looks for more orders while a hand is free.
 
 
@@ -116,6 +117,10 @@ class Holder:
                 is_free = isinstance(update.function, OnAnyThread)
                 hands.give((lambda: change()()) if is_free else change())
                 self._is_updating = True
+            case Decode(piece):
+                assert self._sum is not None
+                coded, self._sum = self._sum, None
+                hands.give(partial(self._decode, piece, coded, data))
             case NewWeights(piece):
                 if self._is_updating:  # Updates read the old weights.
                     self._is_updating = False
@@ -196,11 +201,30 @@ class Holder:
         done = PieceDone(checksum(weights), block_of(state), totals_of(_arrays_in(state)))
         return self._answer(done, state if is_new else None)
 
-    def _apply(self, step: int, index: int, difference: Bytes) -> Report:
-        width = self._weights.dtypes[index].itemsize
-        size, read = self._weights.lengths[index] * width, partial(self._read_weights, index)
+    def _decode(self, index: int, coded: Bytes, lent: Bytes) -> Report:
+        """If this rank's weights are not the owner's, the votes are about to show that."""
+        room = memory.writable(lent) if memory.extent_of(lent) else _private(len(lent))
+        room[: HEAD.size], weights = coded[: HEAD.size], room[HEAD.size :]
+
+        def read_base() -> Bytes:
+            self._weights.read(index, weights.view(self._weights.dtypes[index]))
+            return weights
+
         try:
-            self._weights.write(index, differences.applied(difference, size, width, read))
+            self._applied(index, coded, read_base)
+        except differences.Misapplied:
+            return self._answer(PieceDone(0, None), None)
+        return self._answer(PieceDone(0, None), room)
+
+    def _applied(self, index: int, difference: Bytes, read_base: Callable[[], Bytes]) -> Bytes:
+        width = self._weights.dtypes[index].itemsize
+        size = self._weights.lengths[index] * width
+        return differences.applied(difference, size, width, read_base)
+
+    def _apply(self, step: int, index: int, difference: Bytes) -> Report:
+        read = partial(self._read_weights, index)
+        try:
+            self._weights.write(index, self._applied(index, difference, read))
         except differences.Misapplied as error:
             return partial(_give_up, step, f"take the new weights of piece {index}", str(error))
         return lambda: None

@@ -16,6 +16,7 @@ from samestep.core.messages.agents import Action
 from samestep.core.messages.peers import OfSums, SubtreeOffer, SubtreeWanted
 from samestep.core.messages.shards import (
     Build,
+    Decode,
     HeldPieces,
     Misfit,
     NewWeights,
@@ -30,7 +31,8 @@ from samestep.core.reduce.combine import Bytes
 from samestep.core.reduce.spec import Spec
 from samestep.core.reduce.tree import Span
 from samestep.core.shards import norm
-from samestep.core.shards.ends import Ends
+from samestep.core.shards.budget import Sizes
+from samestep.core.shards.ends import HEAD, Ends
 from samestep.core.shards.specs import (
     EVERY_PIECE,
     GROUP,
@@ -84,6 +86,8 @@ class ShardedStep:
         self._awaited: set[Spec] = set()  # Of `NORM` and `WEIGHTS`.
         self._updated: list[int] | None = None  # The pieces that the step changes.
         self._weights: dict[int, tuple[Bytes, int]] = {}  # Differences, and their results' sums.
+        self._coded: list[int] = []  # The differences that each worker would have to decode.
+        self._spent = 0  # The bytes of all differences, coded or not.
         self._untried: list[int] = []
         self._tried: dict[int, int | None] = {}  # The weights' checksums, as they come.
 
@@ -94,7 +98,7 @@ class ShardedStep:
 
     def close(self) -> None:
         """Answers that are still to come then change nothing."""
-        for held in self._sums, self._unsquared, self._weights, self._tried:
+        for held in self._sums, self._unsquared, self._weights, self._coded, self._tried:
             held.clear()
         if self._made:
             self._made[0].close()
@@ -170,6 +174,9 @@ class ShardedStep:
             self._streams[0].received(spec, data)
         elif spec.is_difference:
             self._weights[spec.piece] = data, Ends.of(data).result
+            self._spent += len(data)
+            if len(self._local_workers.voters) > 1 and len(data) < self._whole_size(spec.piece):
+                self._coded.append(spec.piece)
             self._review_weights()
         else:
             self._sums[spec.piece] = data
@@ -194,6 +201,8 @@ class ShardedStep:
             if not self._deal(min(free, key=lambda worker: len(worker.errands))):
                 break
         if self._awaited or None in self._tried.values() or not pieces.is_complete:
+            return False
+        if any(worker.errands for worker in able):
             return False
         if self._is_flip is None or (able and self.gaps.keys() & pieces.held.keys()):
             return False
@@ -296,9 +305,28 @@ class ShardedStep:
             worker.begin_errand(self._sought)
             seek = SeekFlip(self.gaps.pop(piece))
             self._port.workers.send(worker.local_rank, seek, pieces.held[piece].data)
+        elif self._coded and self._updated is not None:
+            self._decode(worker, self._coded.pop())
         else:
             return False
         return True
+
+    def _decode(self, worker: Worker, piece: int) -> None:
+        """One worker does it for all, while gradients leave room. See journal/decoding-once.md."""
+
+        def decoded(_: PieceDone, whole: Bytes) -> None:
+            if len(whole) and piece in self._weights:
+                self._weights[piece] = whole, self._weights[piece][1]
+
+        size, send = self._whole_size(piece), partial(self._port.workers.send, worker.local_rank)
+        if self._spent + size + self._streams[0].held <= self._pieces.budget.sending:
+            self._spent += size
+            worker.begin_errand(decoded)
+            send(PieceSum(), self._weights[piece][0])
+            send(Decode(piece), self._port.data.arena.take(size))
+
+    def _whole_size(self, piece: int) -> int:
+        return HEAD.size + Sizes.of(self._specs.sharding, [piece]).leaf
 
     def _order(self, worker: Worker, order: Update, state: Bytes, answered: Answered) -> None:
         worker.begin_errand(answered)
