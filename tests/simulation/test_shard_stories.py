@@ -154,7 +154,7 @@ def save_with_little_memory(hung_s):
 def test_a_machine_short_of_memory_waits_for_its_save_or_gives_it_up():
     assert save_with_little_memory(0.5) <= 1
     assert save_with_little_memory(2.5) <= 1
-    bug = plant(PieceSaving.advance, "self._batch", "1e9")
+    bug = plant(PieceSaving.advance, "self.batch", "1e9")
     with bug, pytest.raises(Violation, match="more pieces than can be copied"):
         save_with_little_memory(0.5)
 
