@@ -169,7 +169,7 @@ class MachineLayout:
         self.own_slots = self.slots_by_place[self.place]
         sizes = zip(self.slots_by_place, self.view.machines, strict=True)
         if counts is not None and waves:  # The runs that go on were told what held at first.
-            first = set(following).difference(*waves)
+            first = frozenset(following).difference(*waves)
             table = shared_slots(slots, view.machines, counts, first, schedule, loads)
             sizes = zip(table, contributors(view, first), strict=True)
         # On a machine that is short of cores, the dealer may let some workers rest.
