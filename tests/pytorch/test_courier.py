@@ -34,10 +34,11 @@ def contributed(gradient_of, hook=lambda _: None):
     optimizer = torch.optim.SGD(model.parameters())
     first, state = Parameters(model, optimizer), State({"m": model, "o": optimizer})
     shards = ShardedOptimizer(model, optimizer, first, state, lambda: None, 3)
-    shards.sharded = SimpleNamespace(contribute=contribute, finish=finish)
+    shards.sharded.contribute, shards.sharded.finish = contribute, finish
     model.weight.register_post_accumulate_grad_hook(hook)
     loss, reentry = Loss.apply(model.weight), Reentry()
-    with shards.sending(None, 3.0, set(), reentry), reentry.watching(loss):
+    carrying = shards.carrying(SimpleNamespace())
+    with carrying, shards.sending(None, 3.0, set(), reentry), reentry.watching(loss):
         loss.backward()
     ((values, is_elsewhere),) = calls
     return set(values.tolist()), is_elsewhere
@@ -58,19 +59,50 @@ def test_one_that_the_program_can_reach_is_given_at_once_and_left_as_it_was(owne
     assert (kept[-1] == 1).all()
 
 
-def test_an_error_of_the_work_reaches_the_slot():
-    with pytest.raises(ZeroDivisionError), Courier() as courier:
-        courier.carry(lambda: 1 / 0, 1 << 20)
+def test_an_error_of_the_work_reaches_the_run():
+    with pytest.raises(ZeroDivisionError), Courier(96 << 20) as courier:
+        courier.carry([lambda: 1 / 0], 1 << 20)
 
 
 def test_the_backward_pass_goes_on_only_while_little_is_waiting_beside_the_largest():
     may_end, ended = threading.Event(), []
-    with Courier() as courier:
-        courier.carry(lambda: ended.append(may_end.wait()), 1 << 20)
-        courier.carry(lambda: ended.append("large"), 1 << 30)
-        courier.carry(lambda: ended.append("layer"), 90 << 20)
+    with Courier(96 << 20) as courier:
+        courier.carry([lambda: ended.append(may_end.wait())], 1 << 20)
+        courier.carry([lambda: ended.append("large")], 1 << 30)
+        courier.carry([lambda: ended.append("layer")], 90 << 20)
         assert not ended
         may_end.set()
-        courier.carry(lambda: ended.append("second"), 1 << 30)
+        courier.carry([lambda: ended.append("second")], 1 << 30)
         assert ended[:2] == [True, "large"]
     assert ended == [True, "large", "layer", "second"]
+
+
+@pytest.mark.parametrize("then", ["next backward pass", "wait", "end"])
+def test_a_slot_ends_before_its_last_gradient_is_added(then):
+    model, may_end, calls = torch.nn.Linear(*SHAPE, bias=False), threading.Event(), []
+    optimizer, run = torch.optim.SGD(model.parameters()), SimpleNamespace()
+    first, state = Parameters(model, optimizer), State({"m": model, "o": optimizer})
+    shards = ShardedOptimizer(model, optimizer, first, state, lambda: None, 3)
+    shards.sharded.contribute = lambda *_, start: calls.append(may_end.wait(20))
+    shards.sharded.finish = calls.append
+    with shards.carrying(run):
+        with shards.sending("first", 1.0, set(), Reentry()):
+            model.weight.grad = torch.ones(SHAPE)
+        assert not calls
+        may_end.set()
+        if then == "wait":
+            run.before_wait()
+            assert calls == [True, "first"]
+        elif then == "next backward pass":
+            with shards.sending("second", 1.0, set(), Reentry()):
+                assert calls == [True, "first"]
+    assert calls[:2] == [True, "first"]
+
+
+def test_a_failed_run_drops_what_is_left():
+    calls = []
+    with pytest.raises(KeyError), Courier(1) as courier:
+        courier.pause()
+        courier.carry([lambda: calls.append(1)], 1 << 20)
+        raise KeyError
+    assert not calls

@@ -9,13 +9,13 @@ from msgspec.structs import replace
 from samestep.core.entries import Policy, StateSource
 from samestep.core.errors import Exit
 from samestep.protocol.member.shards import sums
-from samestep.protocol.member.shards.gate import Gate
+from samestep.protocol.member.shards.gate import Gate, grant
 from samestep.protocol.member.state_transfer import StateTransfer
 
 from .planted import plant
 from .shards import LENGTHS, ShardedJob, with_pieces
 from .test_shard_stories import at_next
-from .world import World
+from .world import Violation, World
 
 GRADIENT = 4 * sum(LENGTHS)
 
@@ -71,6 +71,49 @@ def test_a_slow_machine_makes_no_other_hoard(balance, workers):
 def test_that_would_catch_a_gate_that_is_always_open():
     with plant(Gate.review, "spare >= 0", "True"):
         assert most_held(balance=True)[0] > 2
+
+
+def test_a_gate_that_waits_for_higher_slots_would_deadlock():
+    bug = Gate.review, "sums.has_unsent_below(slot)", "sums.held"
+    with plant(*bug), pytest.raises(AssertionError):
+        assert not finish(begin(balance=True, workers=2))
+
+
+def test_with_room_for_one_gradient_a_slot_is_given_while_the_last_is_leaving():
+    def overlaps():
+        job, found = begin(balance=True), False
+
+        def watch():
+            nonlocal found
+            for attempt in (agent.member.context.attempt for agent in job.agents()):
+                if attempt and attempt.shards._made:
+                    found |= len(+attempt.shards._made[0]._unsent) > 1
+
+        assert not finish(job, watch)
+        return found
+
+    assert overlaps()
+    with plant(Gate.review, "- run.holds", "- run.asks.needs"):
+        assert not overlaps()
+
+
+def test_room_that_comes_late_does_not_reach_a_workers_successor():
+    def crash_as_the_arena_grows():
+        job = begin(balance=True)
+        assert job.world.run(100, lambda: job.referee.history.cursor)
+        arena = (agent := job.agents()[1]).data.arena
+
+        def order(sizes, then):
+            del arena.order
+            agent.after(0, agent.local_workers[0].crash)
+            agent.after(0.5, then, list(map(arena.take, sizes)))
+
+        arena.order = order
+        finish(job)
+
+    crash_as_the_arena_grows()
+    with plant(grant, "worker in local_workers.all and", ""), pytest.raises(Violation):
+        crash_as_the_arena_grows()
 
 
 def test_that_would_catch_an_owner_that_takes_everything():

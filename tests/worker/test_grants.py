@@ -84,7 +84,7 @@ def test_a_request_for_the_state_waits_for_the_slots_end_and_so_must_the_gate_no
     ends.give(0)
     first, *later = ends.asks()
     assert (first, set(later), ends.session.digests_step) == (0, {None}, None)
-    ends.run.before_slot(1)
+    ends.run.before_slot()
     assert ends.session.digests_step == 0
 
 

@@ -30,7 +30,7 @@ from samestep.torch.outcome import PendingUpdate
 from samestep.torch.rebinding import homes_kept
 from samestep.torch.sharded.optimizer import ShardedOptimizer
 from samestep.torch.unshared import UnsharedLeaves
-from samestep.worker.step import Part, Step
+from samestep.worker.step import Part, Step, run_of
 
 Sums = dict[str, Any]
 LossFunction = Callable[
@@ -111,8 +111,12 @@ class _Pass:
 
     def contribute(self) -> None:
         self._clear_gradients()
-        with homes_kept(self._inventory.names, self._body.memory):
+        shards = self._body.shards
+        carrying = shards.carrying(run_of(self._step)) if shards else nullcontext()
+        with homes_kept(self._inventory.names, self._body.memory), carrying:
             for part in self._step.parts:
+                if shards:
+                    shards.begin_slot()
                 start = self._initialized if part.slot else None
                 tensors = self._tensors[part.slot] = reductions.SlotTensors()
                 with self._buffers.restored_afterwards(start), reductions.taking(tensors):

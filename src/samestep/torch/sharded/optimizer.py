@@ -25,10 +25,11 @@ from samestep.torch.sharded.courier import LEAST_BYTES, Courier
 from samestep.torch.sharded.update import PieceUpdate
 from samestep.torch.shared import aliases
 from samestep.torch.shared.clipping import norm_of
+from samestep.worker.body.run import BodyRun
 from samestep.worker.sharded.sharded import Link, Sharded
 from samestep.worker.step import Part, Step
 
-_LAYERS_BYTES = 192 << 20  # For the gradients of a few layers. See journal/large-step.md.
+_LAYER_BYTES = 96 << 20  # For the gradients of a layer or two. See journal/large-step.md.
 
 
 class ShardedOptimizer:
@@ -70,6 +71,19 @@ class ShardedOptimizer:
         self._guard = absent.Guard(optimizer, names)
 
     @contextmanager
+    def carrying(self, run: BodyRun) -> Iterator[None]:
+        """Goes around all of a run's slots."""
+        # Layers that pile up while the largest gradient is added seldom take more than that does.
+        wanted = self._largest + max(self._largest, _LAYER_BYTES) + _LAYER_BYTES
+        self._kept = min(wanted, Link.of(self.sharded).kept)
+        with Courier(max(self._kept - self._largest - _LAYER_BYTES, _LAYER_BYTES)) as self._courier:
+            run.before_wait = self._courier.await_work
+            yield
+
+    def begin_slot(self) -> None:
+        self._courier.resume()
+
+    @contextmanager
     def sending(
         self, part: Part, weight: float, used: set[Tensor], reentry: Reentry
     ) -> Iterator[None]:
@@ -85,17 +99,18 @@ class ShardedOptimizer:
                 if gradient.nbytes >= LEAST_BYTES and aliases.is_alone(gradient):
                     # It is scaled here, since another thread may not flush to zero as this does.
                     scaled = gradient if weight == 1 else gradient.mul_(weight)
-                    work = partial(self._contribute, part, parameter, scaled, 1)
-                    courier.carry(work, scaled.nbytes)
+                    courier.carry(self._windows(part, parameter, scaled, 1), scaled.nbytes)
                 else:
-                    self._contribute(part, parameter, gradient, weight)
+                    for task in self._windows(part, parameter, gradient, weight):
+                        task()
 
         def on_gradient(parameter: Tensor) -> None:
             if not reentry.must_wait():
                 take(parameter)
 
-        stretch = min(self._largest + _LAYERS_BYTES, Link.of(self.sharded).kept)
-        with kept_pages(stretch), Courier() as courier, ExitStack() as hooks:
+        courier = self._courier
+        courier.finish()  # The last slot's gradients must leave the kept pages first.
+        with kept_pages(self._kept), ExitStack() as hooks:
             for each in self.names:
                 if each.requires_grad:
                     register: Any = each.register_post_accumulate_grad_hook
@@ -103,7 +118,11 @@ class ShardedOptimizer:
             yield
             for each in self.names:
                 take(each)
-        self.sharded.finish(part)
+        if courier.is_idle:
+            self.sharded.finish(part)
+        else:
+            courier.pause()  # Until the next slot begins, or the worker waits for others.
+            courier.carry([partial(self.sharded.finish, part)], 0)
 
     def end_body(self, step: Step, outcome: PendingUpdate) -> None:
         """Finds the norm, and leaves the update for the holders."""
@@ -143,12 +162,18 @@ class ShardedOptimizer:
                 "steps, give it to the optimizer at the start, and set its requires_grad"
             )
 
-    def _contribute(self, part: Part, parameter: Tensor, gradient: Tensor, weight: float) -> None:
-        flat = parameters.in_memory_order(gradient, parameter)
-        for start in range(0, len(flat), LONGEST):
+    def _windows(
+        self, part: Part, parameter: Tensor, gradient: Tensor, weight: float
+    ) -> list[Callable[[], None]]:
+        """Each contributes some of the gradient."""
+        flat, name = parameters.in_memory_order(gradient, parameter), self.names[parameter]
+
+        def contribute(start: int) -> None:
             window = flat[start : start + LONGEST]
             scaled = window if weight == 1 else window * weight  # Two gradients may share memory.
-            self.sharded.contribute(part, self.names[parameter], scaled, start=start)
+            self.sharded.contribute(part, name, scaled, start=start)
+
+        return [partial(contribute, start) for start in range(0, len(flat), LONGEST)]
 
 
 def _form(parameter: Tensor) -> object:

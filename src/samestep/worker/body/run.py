@@ -93,7 +93,8 @@ class BodyRun:
         self.open = True
         self.read_s = 0.0
         self.rounds_pieces = False  # See `Sharding`.
-        self.before_slot: Callable[[int], None] | None = None
+        self.before_slot: Callable[[], None] | None = None
+        self.before_wait: Callable[[], None] | None = None  # For other ranks. It has no lock.
         self.grants = Grants(self._ask_for_room, self._await_room)
         self.owed: Callable[[], tuple[int | None, int]] = _owes_nothing  # See `RoomWanted`.
         self.work = Work() if go.assignment.hashes else None  # What slot 0 contributes.
@@ -130,9 +131,11 @@ class BodyRun:
     def has_slot(self, index: int) -> bool:
         """Whether this rank has a slot at `index`. With `balance`, it asks for more to find out."""
         while index >= len(self.held.slots) and not self.held.complete:
+            if self.held.lingers and self.before_wait:
+                self.before_wait()
             self._claim(settle=False)
         if index < len(self.held.slots) and self.before_slot:
-            self.before_slot(self.held.slots[index])
+            self.before_slot()
         return index < len(self.held.slots)
 
     def take_messages(self) -> None:
@@ -277,6 +280,8 @@ class BodyRun:
             self._session.flush()
 
     def wait_for(self, name: Name) -> None:
+        if self.before_wait:
+            self.before_wait()
         with self._lock:
             self.check_open()
             self.opinions.end_stage()
@@ -342,7 +347,8 @@ class BodyRun:
 
     def release(self) -> None:
         """Drops the run's memory, since the program may keep its `Step` for a long time."""
-        self.open, self.before_slot, self.owed = False, None, _owes_nothing
+        self.open, self.owed = False, _owes_nothing
+        self.before_slot = self.before_wait = None
         self.expect_room((), 0)
         self._sums, self._buffers, self._results, self._alone = {}, {}, {}, {}
         self._sorter = Sorter(self.assignment.step, self._session.pool)

@@ -58,8 +58,8 @@ class Gradients:
         self._drafts: defaultdict[int, dict[int, _Draft]] = defaultdict(dict)  # By slot and piece.
         self._pieces: defaultdict[int, set[int]] = defaultdict(set)  # By slot, those given to.
         self._ended: set[int] = set()
-        run.rounds_pieces, run.before_slot = weights.specs.sharding.rounds, self._begin_slot
-        run.owed = self._owed
+        run.rounds_pieces, run.owed = weights.specs.sharding.rounds, self._owed
+        run.before_slot = run.take_messages
 
     def add(self, slot: int, tensor: int, start: int, values: NDArray[Any]) -> None:
         """`values` are flat, and fit the tensor."""
@@ -71,6 +71,8 @@ class Gradients:
                 )
             if start == stop:
                 return
+            if not self._given[slot]:
+                self._begin_slot(slot)
             given = self._given[slot].setdefault(tensor, [])
             at = bisect_left(given, (stop, 0))
             if at and given[at - 1][1] > start:
@@ -117,25 +119,18 @@ class Gradients:
         return self._result(name)[len(weights.pieces) :]
 
     def _begin_slot(self, slot: int) -> None:
-        """Asks for its first room, which then comes while the forward pass runs."""
+        """Asks for its first room."""
         run, habits, sharding = self._run, self._habits, self._weights.specs.sharding
-        with self._lock:
-            if self._leaves[slot] or self._pieces[slot]:
-                return
-            run.take_messages()
-            earlier = slot - next(a for a, b in run.held.subtrees if a <= slot < b)
-            self._note_habits(is_second := bool(earlier % 2))
-            sizes, (least, most) = Sizes.of(sharding, habits.used or None), _AHEAD_BYTES
-            self._needs = sizes.stack(earlier + 1)
-            ahead = min(max(sizes.leaf // 16, least), most)
-            run.expect_room(habits.sizes.get(is_second, ()), ahead)
+        earlier = slot - next(start for start, stop in run.held.subtrees if start <= slot < stop)
+        self._note_habits(is_second := bool(earlier % 2))
+        sizes, (least, most) = Sizes.of(sharding, habits.used or None), _AHEAD_BYTES
+        self._needs = sizes.stack(earlier + 1)
+        run.expect_room(habits.sizes.get(is_second, ()), min(max(sizes.leaf // 16, least), most))
 
     def _note_habits(self, is_second: bool | None) -> None:
         if self._is_second is not None and self._used:
-            self._habits.used, self._habits.sizes[self._is_second] = (
-                self._used,
-                self._run.grants.taken,
-            )
+            self._habits.used = self._used
+            self._habits.sizes[self._is_second] = self._run.grants.taken
         self._is_second = is_second
 
     def _owed(self) -> tuple[int | None, int]:
