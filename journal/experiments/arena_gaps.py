@@ -52,5 +52,7 @@ for rounds in True, False:
         differences = [take(int(size * draws.uniform(0.15, 0.3))) for size in sizes]
         used, differences, unsent[:] = 0, [], []
         found.append(arena.size / peak)
-    print(f"{rounds=}: {peak / 2**30:.2f} GiB used, and the arena {found[0]:.3f} times that", end="")
+    print(
+        f"{rounds=}: {peak / 2**30:.2f} GiB used, and the arena {found[0]:.3f} times that", end=""
+    )
     print(f" after one step, {found[-1]:.3f} after twenty")

@@ -144,7 +144,6 @@ class BodyRun:
             self.check_open()
             while self._session.has_message():
                 self._receive()
-            self._session.snapshots.expect(0)  # That of the first state.
 
     def expect_room(self, sizes: Iterable[int], ahead: int) -> None:
         """See `Grants.expect`."""
