@@ -26,12 +26,14 @@ numbers, draws = iter(range(10**9)), random.Random(0)
 module.lasting_region = lambda size: SimpleNamespace(
     id=next(numbers), size=size, lend=lambda size, lease, start: (size, lease)
 )
-for rounds in True, False:
+
+
+def measure(rounds):
     arena, used, peak, unsent, found = module.Arena(None), 0, 0, [], []
     room = sum(sizes) * (2.2 if rounds else 3.2)
 
     def take(size):
-        global used, peak
+        nonlocal used, peak
         while unsent and used + size > room:
             used -= unsent.pop(draws.randrange(max(len(unsent) - 200, 0), len(unsent)))[0]
         used += size
@@ -56,3 +58,7 @@ for rounds in True, False:
         f"{rounds=}: {peak / 2**30:.2f} GiB used, and the arena {found[0]:.3f} times that", end=""
     )
     print(f" after one step, {found[-1]:.3f} after twenty")
+
+
+measure(rounds=True)
+measure(rounds=False)

@@ -1,6 +1,7 @@
 """Large gradients are contributed on another thread, unless the program can still reach them."""
 
 import threading
+from contextlib import nullcontext
 from types import SimpleNamespace
 
 import numpy as np
@@ -37,7 +38,7 @@ def contributed(gradient_of, hook=lambda _: None):
     shards.sharded.contribute, shards.sharded.finish = contribute, finish
     model.weight.register_post_accumulate_grad_hook(hook)
     loss, reentry = Loss.apply(model.weight), Reentry()
-    carrying = shards.carrying(SimpleNamespace())
+    carrying = shards.carrying(SimpleNamespace(awaiting_courier=nullcontext))
     with carrying, shards.sending(None, 3.0, set(), reentry), reentry.watching(loss):
         loss.backward()
     ((values, is_elsewhere),) = calls
@@ -78,25 +79,26 @@ def test_the_backward_pass_goes_on_only_while_little_is_waiting_beside_the_large
 
 
 @pytest.mark.parametrize("then", ["next backward pass", "wait", "end"])
-def test_a_slot_ends_before_its_last_gradient_is_added(then):
-    model, may_end, calls = torch.nn.Linear(*SHAPE, bias=False), threading.Event(), []
-    optimizer, run = torch.optim.SGD(model.parameters()), SimpleNamespace()
+def test_a_slot_ends_before_its_gradients_are_added_even_the_small_ones(then):
+    model, may_end, calls = torch.nn.Linear(*SHAPE), threading.Event(), []
+    optimizer = torch.optim.SGD(model.parameters())
+    run = SimpleNamespace(awaiting_courier=nullcontext)
     first, state = Parameters(model, optimizer), State({"m": model, "o": optimizer})
     shards = ShardedOptimizer(model, optimizer, first, state, lambda: None, 3)
     shards.sharded.contribute = lambda *_, start: calls.append(may_end.wait(20))
     shards.sharded.finish = calls.append
     with shards.carrying(run):
         with shards.sending("first", 1.0, set(), Reentry()):
-            model.weight.grad = torch.ones(SHAPE)
+            model.weight.grad, model.bias.grad = torch.ones(SHAPE), torch.ones(SHAPE[0])
         assert not calls
         may_end.set()
         if then == "wait":
             run.before_wait()
-            assert calls == [True, "first"]
+            assert calls == [True, True, "first"]
         elif then == "next backward pass":
             with shards.sending("second", 1.0, set(), Reentry()):
-                assert calls == [True, "first"]
-    assert calls[:2] == [True, "first"]
+                assert calls == [True, True, "first"]
+    assert calls[:3] == [True, True, "first"]
 
 
 def test_a_failed_run_drops_what_is_left():

@@ -225,14 +225,14 @@ class Session:
     def receive_in_slot(self) -> tuple[ToWorker, Bytes | None]:
         """Like `receive_in_run`, while the program may be changing its state, on any thread.
 
-        So a request that runs its code is returned as it comes, and served only later.
+        So a request that runs its code is returned as it comes, and served only later. The caller
+        counts the time.
         """
-        began, deferred = time.perf_counter(), self._deferred
+        deferred = self._deferred
         others = (at for at, x in enumerate(deferred) if not isinstance(x[0], Give | MetricRows))
         if (at := next(others, None)) is None:
             deferred.append(self._read())
             at = -1
-        self.waited_s += time.perf_counter() - began
         if isinstance((received := deferred[at])[0], Go | DropRun):
             raise Abandoned
         if not isinstance(received[0], Give | MetricRows):

@@ -7,6 +7,7 @@ import threading
 from collections import deque
 from collections.abc import Callable, Iterable
 from concurrent.futures import Future, ThreadPoolExecutor, wait
+from contextlib import AbstractContextManager, nullcontext
 from typing import Self
 
 LEAST_BYTES = 1 << 20  # Less is copied sooner than a thread wakes.
@@ -15,10 +16,14 @@ LEAST_BYTES = 1 << 20  # Less is copied sooner than a thread wakes.
 class Courier:
     """Its `with` ends when all the work has, and raises the first error.
 
-    Gradients of `most` bytes may outlive their turn, beside the largest of them.
+    Gradients of `most` bytes may outlive their turn, beside the largest of them. Callers wait for
+    it within `awaiting()`.
     """
 
-    def __init__(self, most: int) -> None:
+    def __init__(
+        self, most: int, awaiting: Callable[[], AbstractContextManager[None]] = nullcontext
+    ) -> None:
+        self._awaiting = awaiting
         self._most, self._thread = most, ThreadPoolExecutor(1, "samestep-courier")
         self._pending: deque[tuple[Future[None], int]] = deque()
         self._may_go, self._has_ended = threading.Event(), False
@@ -38,13 +43,15 @@ class Courier:
 
     def carry(self, tasks: Iterable[Callable[[], None]], size: int) -> None:
         """The `tasks` keep `size` bytes alive, which nothing may write to meanwhile."""
+        while self._pending and self._pending[0][0].done():
+            self._await_oldest()
         self._pending.append((self._thread.submit(self._work, iter(tasks)), size))
         while sum(sizes := [size for _, size in self._pending]) - max(sizes) > self._most:
-            self._pending.popleft()[0].result()
+            self._await_oldest()
 
     @property
     def is_idle(self) -> bool:
-        return not self._pending
+        return not self._pending or self._pending[-1][0].done()
 
     def pause(self) -> None:
         """It begins no further task, so that the caller gets the locks which those take."""
@@ -56,11 +63,16 @@ class Courier:
     def await_work(self) -> None:
         """Any thread may call this. Errors are left for `finish`."""
         self.resume()
-        wait([future for future, _ in self._pending.copy()])
+        with self._awaiting():
+            wait([future for future, _ in self._pending.copy()])
 
     def finish(self) -> None:
         self.resume()
         while self._pending:
+            self._await_oldest()
+
+    def _await_oldest(self) -> None:
+        with self._awaiting():
             self._pending.popleft()[0].result()
 
     def _work(self, tasks: Iterable[Callable[[], None]]) -> None:

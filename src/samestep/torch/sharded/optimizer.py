@@ -76,7 +76,8 @@ class ShardedOptimizer:
         # Layers that pile up while the largest gradient is added seldom take more than that does.
         wanted = self._largest + max(self._largest, _LAYER_BYTES) + _LAYER_BYTES
         self._kept = min(wanted, Link.of(self.sharded).kept)
-        with Courier(max(self._kept - self._largest - _LAYER_BYTES, _LAYER_BYTES)) as self._courier:
+        most = max(self._kept - self._largest - _LAYER_BYTES, _LAYER_BYTES)
+        with Courier(most, run.awaiting_courier) as self._courier:
             run.before_wait = self._courier.await_work
             yield
 
@@ -100,6 +101,9 @@ class ShardedOptimizer:
                     # It is scaled here, since another thread may not flush to zero as this does.
                     scaled = gradient if weight == 1 else gradient.mul_(weight)
                     courier.carry(self._windows(part, parameter, scaled, 1), scaled.nbytes)
+                elif gradient.nbytes < LEAST_BYTES and not courier.is_idle:  # That has the locks.
+                    copy = gradient.clone() if weight == 1 else gradient * weight
+                    courier.carry(self._windows(part, parameter, copy, 1), copy.nbytes)
                 else:
                     for task in self._windows(part, parameter, gradient, weight):
                         task()
@@ -119,6 +123,7 @@ class ShardedOptimizer:
             for each in self.names:
                 take(each)
         if courier.is_idle:
+            courier.finish()  # It may have failed.
             self.sharded.finish(part)
         else:
             courier.pause()  # Until the next slot begins, or the worker waits for others.

@@ -7,8 +7,10 @@ that waits for a result gives its turn up, since other ranks may need what the r
 import math
 import sys
 import threading
+import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -111,6 +113,7 @@ class BodyRun:
         self._announced: Waiting | None = None  # The agent knows of one wait at a time.
         self._listening = False  # Whether one of those threads watches the link.
         self._abandoned = self._more_results = False
+        self._courier_waited_s = 0.0  # For room.
         self._sorter = Sorter(go.assignment.step, session.pool)
         self._crossing = Crossing(session.pool)
         self._comparison = PackComparison()  # Between the slots of this worker.
@@ -155,6 +158,13 @@ class BodyRun:
         with self._lock:
             self.check_open()
             return self.grants.allocate(size)
+
+    @contextmanager
+    def awaiting_courier(self) -> Iterator[None]:
+        """While that thread in turn waits for room, this worker is not computing."""
+        began, before = time.perf_counter(), self._courier_waited_s
+        yield
+        self._session.waited_s += min(self._courier_waited_s - before, time.perf_counter() - began)
 
     def all_slots(self) -> Sequence[int]:
         """All of this rank's slots. With `balance`, it takes the rest of its share and no more."""
@@ -495,7 +505,12 @@ class BodyRun:
         with self._lock:
             if self._session.owes_state:
                 self._ask_for_room(())
+            began = time.perf_counter()
             self._receive(in_slot=True)
+            if threads.is_ours(threading.current_thread()):
+                self._courier_waited_s += time.perf_counter() - began
+            else:
+                self._session.waited_s += time.perf_counter() - began
 
     def _receive(self, *, in_slot: bool = False) -> object:
         session = self._session

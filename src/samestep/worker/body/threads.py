@@ -25,4 +25,8 @@ class Threads:
 
 def others() -> list[threading.Thread]:
     me = threading.current_thread()
-    return [x for x in threading.enumerate() if x is not me and not x.name.startswith("samestep")]
+    return [x for x in threading.enumerate() if x is not me and not is_ours(x)]
+
+
+def is_ours(thread: threading.Thread) -> bool:
+    return thread.name.startswith("samestep")
