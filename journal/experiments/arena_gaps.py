@@ -52,7 +52,8 @@ def measure(rounds):
                     if slot == block - 1:
                         unsent.insert(0, stack.pop())
         differences = [take(int(size * draws.uniform(0.15, 0.3))) for size in sizes]
-        used, differences, unsent[:] = 0, [], []
+        differences.clear()
+        used, unsent[:] = 0, []
         found.append(arena.size / peak)
     print(
         f"{rounds=}: {peak / 2**30:.2f} GiB used, and the arena {found[0]:.3f} times that", end=""
