@@ -110,6 +110,18 @@ def test_a_worker_that_dies_unheard_in_a_change_gets_its_roll_call():
     assert change.committed and not fault.committed and "rank 1 was killed" in fault.reason
 
 
+def test_a_leaver_that_exits_before_a_voter_has_heard_of_the_change_is_no_fault():
+    job = pool()
+    history, agent, leaver = job.referee.history, at_place(job, 1), at_place(job, 3)
+    number = history.view.number
+    CAUSES["notice"](job)
+    assert job.world.run(60, lambda: history.view.number > number)
+    assert agent.member.context.view.number == number
+    agent.member.unreachable(leaver.machine, "the other end closed the connection")
+    comes_to(job, history.cursor + 2)
+    assert history.view.number == number + 1
+
+
 def dies_after(messages, cause, kind):
     """The leader sends so many messages of the change. Returns whether the change had more."""
     job, sent = pool(kind, coordinators=3), count(1)

@@ -173,8 +173,9 @@ class Directives:
         context.view, context.policy = view, view.policy or context.policy
         context.place = place = view.machines.index(me) if me in view.machines else None
         self._has_served |= place is not None
-        if not (view.committed and last and place is not None):  # A change has not heard of it.
-            self._heartbeats.forget_trouble()
+        self._heartbeats.forget_trouble(
+            is_change=bool(view.committed and last) and place is not None
+        )
         if view.source is not StateSource.LIVE:
             self._heartbeats.forget_misfit()
         self._port.network.enter(view)

@@ -143,8 +143,13 @@ class Heartbeats:
         if self._is_cut_off and self._unreachable.issubset(following):
             self.trouble, self._is_cut_off, self._unreachable = "", False, set()
 
-    def forget_trouble(self) -> None:
-        """Call on entering a new view."""
+    def forget_trouble(self, *, is_change: bool) -> None:
+        """Call on entering a new view.
+
+        A change has not heard of it. But a link fails as a leaver exits, and a bad one fails again.
+        """
+        if is_change and self.trouble and not self._is_cut_off:
+            return
         self.trouble, self._is_cut_off, self._unreachable = "", False, set()
         # If the leader has not voided the step's earlier results, the next try meets them again.
         if self.failure and self.failure.cause is Cause.OTHER_RETRY:
