@@ -48,6 +48,7 @@ def test_a_follower_that_has_voted_owes_passes_whatever_its_last_heartbeat_said(
     cover, history, roster = in_second_view(behind=())
     hear(roster, NEW, Trust.NO_STATE)
     history.cursor = 4
-    cover.next_step(4, 100, needs_all=False)
+    cover.plan_step(4, 100, needs_all=False, recall=False)
+    cover.next_step(4)
     assert cover.following == (NEW.id,)
     assert cover.owes_passes

@@ -123,7 +123,7 @@ JOB_BUGS = {
     "an unchecked update": (Term.recorded_state, wrappers.gives(None)),
     "the last pass counts as done": (Running._directive_for, "step < ended", "True"),
     "a named checkpoint is not awaited": (
-        closing._must_save_first,
+        closing.must_save_first,
         "names or lasting",
         "lasting",
     ),

@@ -4,6 +4,7 @@ from functools import partial
 
 from . import (
     audits,
+    changes,
     churn,
     consensus,
     dealings,
@@ -61,6 +62,8 @@ SCENARIOS = {
     "slips": slips.simulate,
     "audits": audits.simulate,
     "departures": departures.simulate,
+    "changes": changes.simulate,
+    "pauses": changes.simulate_pauses,
 }
 
 

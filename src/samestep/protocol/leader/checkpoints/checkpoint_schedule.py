@@ -46,6 +46,8 @@ _SHARDED_RETRIES = 2
 class CheckpointSchedule:
     def __init__(self, history: History) -> None:
         self.step: int | None = None  # The checkpoint that is being written.
+        self.pauses_at: int | None = None  # See `overdue.py`.
+        self._paused_at: int | None = None
         self.essential = False  # The job cannot go on, or end, without it.
         self.trouble = ""  # Why the last one was not saved, until one is.
         self._history = history
@@ -56,7 +58,7 @@ class CheckpointSchedule:
         self._carried = False  # Whether that view has ended, so that its writers may be gone.
         self._recorded: set[int] = set()  # The steps that were saved under this leader.
         self._answered: tuple[int, int] | None = None  # The view and step of the last that was.
-        self._tried_at = 0.0
+        self._tried_at, self._put_off = 0.0, (-1, 0.0)
         self._took_s = 0.0  # How long the last one took, beyond its step's compute. Not step 0's.
         self._failing_since = 0.0  # When the first of the tries began, if the latest have failed.
         # By agent and file, the length of the ledger when the agent began to list it.
@@ -84,6 +86,21 @@ class CheckpointSchedule:
         history = self._history
         saved = (x for x in (*history.retention.kept, self.step or 0) if x < step)
         return step == history.cursor and max(saved, default=0) > history.checks.provable
+
+    def put_off_s(self, date: float, *, is_held: bool) -> float | None:
+        """Since it first was held up, unless a resume has since gained a later one to use."""
+        history = self._history
+        usable = max((x for x in history.retention.kept if x <= history.checks.provable), default=0)
+        if usable != self._put_off[0] and is_held:
+            self._put_off = usable, date
+        return abs(date - self._put_off[1]) if usable == self._put_off[0] else None
+
+    def saves(self, step: int) -> bool:
+        """Whether this view is to. The view of a pause has left it to its writers."""
+        return self.step == step and not (self._carried and step == self._history.cursor)
+
+    def end_pause(self) -> None:
+        self._paused_at, self.pauses_at = self.pauses_at, None
 
     def hasten(self) -> None:
         """Makes the next checkpoint due at once."""
@@ -137,7 +154,8 @@ class CheckpointSchedule:
         But one that lacks only its writers' answers goes on, since views may be short.
         """
         is_sure = self._confirmed and not self.essential
-        if self.step is not None and not (is_sure and self.step < self._history.cursor):
+        is_past = (self.step or 0) < self._history.cursor or self.step == self._paused_at
+        if self.step is not None and not (is_sure and is_past):
             self.step, self._tried_at = None, 0.0
         self._written, self._carried = None, True
 

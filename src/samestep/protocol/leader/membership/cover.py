@@ -12,7 +12,7 @@ A step needs every rank if it ends the loop or saves a checkpoint that a pass co
 A follower is also awaited if it is at work, and no more results can be kept for it, or if it will
 never catch up. See `laggards.py`.
 
-A periodic checkpoint or a resize waits until no follower owes passes. After a deadline, the step
+A periodic checkpoint or a resize waits until no follower owes passes. Once it is overdue, the step
 *recalls* those that do. It still goes on without workers that have yet to call `join`, since they
 may never. A follower gets its state from a peer, so the leader can know that it has none only by
 *holding it back* from that until it has said that its workers have joined.
@@ -75,6 +75,7 @@ class Cover:
         self._history, self._roster = history, roster
         self._needs_all_at: int | None = None
         self._recalls_at: int | None = None
+        self._returning: set[int] = set()  # The followers that are to have slots in this step.
         self._laggards = Laggards()
         self._late_at: dict[int, int] = {}  # The step at which each was lately found late.
         self._silent: dict[int, Heartbeat | None] = {}  # Those of this step, and their last word.
@@ -103,6 +104,7 @@ class Cover:
             self._relieve(sorted(self._stateless))
         elif self.is_on(step):
             working = self._entering(view.behind) | self._level(step, stay) if is_new else set()
+            working |= self._returning if view.committed else set()
             late = view.behind, stay, self._short_of_workers()
             self._relieve([each for each in chain(*late) if each not in working])
             if not set(view.behind) <= {*self.following, *working}:
@@ -172,6 +174,10 @@ class Cover:
         """Every rank waits. Some slots may contribute a key only after the loop over the parts."""
         self._lingers_from, self._rest_steps = step + self._rest_steps, 4 * self._rest_steps
 
+    def end_recall(self) -> None:
+        """Another machine is to follow, so the step cannot do what it recalled the others for."""
+        self._recalls_at = None
+
     def need_all(self, step: int) -> None:
         self._needs_all_at = step
 
@@ -182,28 +188,34 @@ class Cover:
     def found_silent(self, agents: Collection[int]) -> None:
         self._silent |= {agent: self._roster.heartbeats.get(agent) for agent in agents}
 
-    def next_step(
-        self, step: int, result_bytes: int, *, needs_all: bool, recall: bool = False
-    ) -> None:
-        """Chooses who follows at `step`. The step before had results of this size."""
+    def plan_step(self, step: int, result_bytes: int, *, needs_all: bool, recall: bool) -> None:
+        """Call before `next_step`, or a change. The step before had results of this size."""
         if self._history.sharding:
             self.keep_from = self.all_keep_from = step
             self._needs_all_at = step if needs_all else self._needs_all_at
             return
         self._judge_guesses(step)
-        self.entrants.open(step, self._view.machines)
-        ready = self.roles.having(Role.READY)
-        for agent in ready:
-            self.roles.let_go(agent)
         before, awaited = self.following, not self._keep_results(step, result_bytes)
         if needs_all or awaited or not self._laggards.awaited.keys().isdisjoint(before):
             self.need_all(step)
         if self.is_on(step) and recall:
-            self._recalls_at = step
-            self.roles.recall(set(before) - self._stateless)
+            self._recalls_at, self._returning = step, self.owing
+        else:
+            self._returning = {each for each in before if self._caught_up(each, step)}
+
+    def next_step(self, step: int) -> None:
+        """Chooses who follows at `step`, in the same view."""
+        if self._history.sharding:
+            return
+        self.entrants.open(step, self._view.machines)
+        before, ready = self.following, self.roles.having(Role.READY)
+        for agent in ready:
+            self.roles.let_go(agent)
+        if self.is_on(step) and self.recalls(step):
+            self.roles.recall(self.owing)
         elif self.is_on(step):
             entering = self._entering(ready)
-            self.roles.recall(x for x in before if x in entering or self._caught_up(x, step))
+            self.roles.recall(x for x in before if x in entering or x in self._returning)
             self._relieve([each for each in self._short_of_workers() if each not in entering])
         else:
             self.roles.recall(before)
@@ -218,9 +230,13 @@ class Cover:
         return contributors(self._view, self.following)
 
     @property
+    def owing(self) -> set[int]:
+        return set(self.following) - self._stateless
+
+    @property
     def owes_passes(self) -> bool:
         """Whether a machine may have yet to run passes that others have run."""
-        return not self._stateless.issuperset(self.following)
+        return bool(self.owing)
 
     @property
     def owing_metrics(self) -> tuple[int, ...]:
@@ -229,7 +245,7 @@ class Cover:
         return self.following if is_owed else ()
 
     def has_held_up(self, date: float, *, due: bool) -> bool:
-        """Whether a checkpoint or a resize that is `due` has waited a deadline for owed passes."""
+        """Whether a resize that is `due` has waited a deadline for owed passes."""
         is_put_off = due and (self.owes_passes or self._put_off_at)
         self._put_off_at = (self._put_off_at or date) if is_put_off else None
         return date - (self._put_off_at or date) > self._roster.policy.deadline_s
@@ -285,7 +301,8 @@ class Cover:
         Another must be sure to have its state. And a roll call could keep a keeper's workers only
         by going back, if it or a machine before it lagged.
         """
-        if not (self.covers_late and self.is_on(step)) or self.recalls(step):
+        is_recalled = self.recalls(step) and not self._returning.isdisjoint(agents)
+        if is_recalled or not (self.covers_late and self.is_on(step)):
             return False
         rest = self._heartbeats([each for each in self.contributors if each.id not in agents])
         level = (each for each in rest if each.holds == step or not each.follower.followed)

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from samestep.core.messages.agents import Heartbeat
+from samestep.core.messages.agents import Action, Heartbeat
 from samestep.protocol.leader.integrity.audits import extra_work
 from samestep.protocol.leader.membership.cover import Cover, Relief
 from samestep.protocol.leader.recovery.roll_call import EndOfView
@@ -80,13 +80,14 @@ class CoverReview:
         if cover.waits_in_vain(step) and not self._left:
             return EndOfView("the others cover for workers that have yet to join", planned=True)
         agents = [machine.id for machine in cover.contributors]
-        if len(agents) < 2 or not cover.is_on(step) or cover.recalls(step) or self._left:
+        if len(agents) < 2 or not cover.is_on(step) or self._left:
             return self._link_fault()
         is_due = cover.entrants.are_overdue(now - self._opened_at)
         if is_due and (relief := self._of_late(cover.without_state())):
             return relief
         work = cover.work(step) + _CHECKPOINT_STEPS * (term.checkpoint_schedule.step is not None)
         overdue_s = lateness.overdue_s(now - self._opened_at, work=work + extra_work(term))
+        overdue_s *= not cover.recalls(step)
         suspects = self._blamed.keys() | self._silent(agents)
         if not (overdue_s or suspects):
             self._poll = None
@@ -117,8 +118,9 @@ class CoverReview:
         if not lateness.usual_s:
             return set()
         left_s = lateness.usual_s - (term.port.now() - self._opened_at)
+        is_early = term.directive.action is Action.RUN and not term.directive.waves
         least_s = lateness.missed_heartbeats * term.roster.policy.heartbeat_s
-        return self._quiet(agents, least_s if term.directive.waves else max(least_s, left_s))
+        return self._quiet(agents, max(least_s, left_s) if is_early else least_s)
 
     def _quiet(self, agents: list[int], least_s: float) -> set[int]:
         roster = self._term.roster

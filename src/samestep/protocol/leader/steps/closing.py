@@ -69,7 +69,7 @@ def close_step(
     if stopping.is_brief and not (tally.checked and departures.needs_one_checkpoint(term, step)):
         stopping.is_brief = False
         term.checkpoint_schedule.insist(step, term.roster.heartbeats, term.port.date())
-    if step >= view.ahead and _must_save_first(term, view, tally, stopping):
+    if step >= view.ahead and must_save_first(term, view, tally, stopping):
         return None
     if stopping.is_brief:
         if term.recorded_state(step) is None and (state := state_check(tally, history)):
@@ -157,7 +157,7 @@ def _refuse_doubtful_modes(history: History) -> None:
             )
 
 
-def _must_save_first(term: Term, view: View, tally: Tally, stopping: Stopping) -> bool:
+def must_save_first(term: Term, view: View, tally: Tally, stopping: Stopping) -> bool:
     """Whether a checkpoint of this step has yet to be written, and no fault may skip it."""
     step, schedule = term.directive.step, term.checkpoint_schedule
     names, lasting = tally.findings.names or (), term.roster.policy.keeps(step)
@@ -175,7 +175,7 @@ def _must_save_first(term: Term, view: View, tally: Tally, stopping: Stopping) -
             names, lasting = (), False
     if names or lasting or stops_next or step == term.history.old_end:
         schedule.insist(step, term.roster.heartbeats, term.port.date(), names, lasting=lasting)
-    if schedule.step != step:
+    if not schedule.saves(step):
         return False
     draft = Checkpoint(step, 0, 0.0, state_check(tally, term.history), names, lasting, *metrics)
     draft = replace(

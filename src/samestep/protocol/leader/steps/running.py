@@ -24,6 +24,7 @@ from samestep.core.messages.agents import (
     Vote,
 )
 from samestep.protocol.layout import among_contributors, may_leave_one, vote_heads
+from samestep.protocol.leader.checkpoints.overdue import clear_the_way
 from samestep.protocol.leader.integrity import odd_states, proofs, retries, suspects
 from samestep.protocol.leader.integrity.audits import Audits
 from samestep.protocol.leader.membership import departures, entering, first_rank
@@ -33,7 +34,7 @@ from samestep.protocol.leader.membership.cover_review import CoverReview
 from samestep.protocol.leader.recovery import carried, donors, shards, survivor
 from samestep.protocol.leader.recovery.plan import reason_to_go_back
 from samestep.protocol.leader.recovery.roll_call import EndOfView
-from samestep.protocol.leader.steps.closing import REPLAYED, close_step
+from samestep.protocol.leader.steps.closing import REPLAYED, close_step, must_save_first
 from samestep.protocol.leader.steps.commits import state_check
 from samestep.protocol.leader.steps.monitor import Monitor
 from samestep.protocol.leader.steps.stopping import Stopping, may_save
@@ -82,9 +83,11 @@ class Running:
         self._agreement = term.agreement
         self._agreement.enter_view(view, later=self._cover.following)
         self._admitting = bool(view.committed) and self._agreement.complete
-        # Sharded steps are long, and under churn each may be the first of its view.
-        is_new = view.start == term.unbegun == term.history.cursor > view.ahead
-        if view.shards and view.source is StateSource.LIVE and is_new:
+        # Under churn each step may be the first of its view.
+        is_new = view.start in (term.unbegun, term.checkpoint_schedule.pauses_at)
+        is_new &= view.start == term.history.cursor > view.ahead
+        if view.source is StateSource.LIVE and is_new:
+            self._changes.review_pause(view.start)
             schedule, date = term.checkpoint_schedule, term.port.date()
             if schedule.due(term.roster.policy, date) and not self._cover.owes_passes:
                 schedule.begin(view.start, date, essential=False)
@@ -187,6 +190,10 @@ class Running:
                 self._tally.lack_a_rank()
             if reason := donors.doubt(self._tally, term.history, term.roster.policy):
                 return EndOfView(reason, spoils_workers=True)
+            if self._changes.pauses and must_save_first(
+                term, self._view, self._tally, self._stopping
+            ):
+                return EndOfView(monitor.fault) if monitor.fault else None
             if self.is_parting:
                 return self._changes.part(self._tally)
             slots = term.directive.slots
@@ -232,6 +239,11 @@ class Running:
         term, agents, step = self._term, relief.agents, self._term.directive.step
         addresses = ", ".join(term.members[agent].address for agent in agents[:3])
         reason = f"the others cover for {addresses}{' and others' * (len(agents) > 3)}"
+        if self._changes.pauses:
+            for agent in agents:
+                term.roster.forget(agent)
+            return EndOfView(f"the machine at {term.members[agents[0]].address} went silent")
+        self._cover.end_recall()
         if term.directive.action is not Action.RUN or term.directive.save or term.stop_requested:
             return EndOfView(reason, planned=True)
         for agent in agents:
@@ -262,11 +274,8 @@ class Running:
             for agent in self._unproven_followers():
                 term.port.send(agent, KnownWork(step - 1, work))
         tests = self._self_test_step is not None
-        if end := self._changes.before(step, needs_all=self._needs_all(step), tests=tests):
-            term.announce(replace(term.directive, step=step))
-            return end
         followers, policy, date = cover.following, term.roster.policy, term.port.date()
-        is_new = step == term.history.cursor and not self.is_parting
+        is_new = step == term.history.cursor
         is_new &= step > self._view.ahead  # A survivor's state is compared before it is saved.
         sooner = self._may_leave_one and term.has_state
         sooner |= carried.has_keepers(term.history, policy)
@@ -275,11 +284,20 @@ class Running:
             self._lacks_copy = False
             term.checkpoint_schedule.hasten()
         due = is_new and term.checkpoint_schedule.due(policy, date, sooner=sooner)
+        recall = is_new and cover.covers_late and clear_the_way(term, cover, step, is_due=due)
+        end = self._changes.before(step, needs_all=self._needs_all(step), tests=tests)
         if term.balances:
             size = sum(each.common_size for each in self._tally.lists.values())
-            overdue = cover.has_held_up(date, due=due or self._changes.resize_is_due)
+            recall |= cover.has_held_up(date, due=self._changes.resize_is_due)
             cover.watch_followers(step, term.port.now())
-            cover.next_step(step, size, needs_all=self._needs_all(step), recall=overdue)
+            cover.plan_step(step, size, needs_all=self._needs_all(step), recall=recall)
+        if end:
+            term.announce(replace(term.directive, step=step))
+            return end
+        if term.balances:
+            cover.next_step(step)
+            self._changes.review_pause(step)
+        due &= self._changes.pauses or not self.is_parting
         if (due or self._saves_replay(step, date)) and not cover.owes_passes:
             term.checkpoint_schedule.begin(step, date, essential=False)
         term.announce(self._open(step))
@@ -450,7 +468,7 @@ class Running:
             slots=slots,
             replayed=step < history.cursor,
             admit=self._admitting,
-            save=term.checkpoint_schedule.step == step >= ahead,
+            save=term.checkpoint_schedule.saves(step) and step >= ahead,
             plan=term.checkpoint_schedule.plan,
             routing=replace(routing, trial=None) if cover.following else routing,
             check=policy.keeps(step)
