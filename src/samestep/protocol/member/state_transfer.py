@@ -203,6 +203,7 @@ class StateTransfer:
                 self._port.workers.send(donor.local_rank, DropRun())
             donor.begin_donation(self._step)
             is_copied = self._offers or any(worker.step is None for worker in workers)
+            is_copied |= self._me.id in self._directive.donors.values()
             past = self._directive.past  # A checkpoint gathers each rank's own carried data.
             may_lend = self._directive.action is not Action.FINISH  # It would then run on.
             order = Donate(self._step, past.common * is_copied, past.compared, may_lend)
