@@ -108,6 +108,15 @@ def test_one_whose_state_is_slow_to_come_is_covered_and_the_next_follows_first(j
             assert max(gaps(job)[before:]) < most * usual_s
 
 
+def test_one_is_covered_only_once_however_long_the_step_then_takes(job):
+    with slow_blocks(job, 8):
+        [new] = add(job, 1)
+        step = ready_at(job, new) + 1
+        assert job.world.run(20, lambda: new.machine.id in new.member.context.directive.following)
+        job.agents()[1].local_workers[0].pause(6)
+        comes_to(job, step + 1)
+
+
 def test_an_entrant_has_fewer_slots_once_an_entry_has_held_a_step_up(job, computed):
     usual_s, shares = gaps(job)[-1], []
     with slow_blocks(job, usual_s / 7):

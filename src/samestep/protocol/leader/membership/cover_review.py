@@ -83,7 +83,8 @@ class CoverReview:
         if len(agents) < 2 or not cover.is_on(step) or self._left:
             return self._link_fault()
         is_due = cover.entrants.are_overdue(now - self._opened_at)
-        if is_due and (relief := self._of_late(cover.without_state())):
+        stateless = [x for x in cover.without_state() if x not in cover.following] if is_due else []
+        if relief := self._of_late(stateless):
             return relief
         work = cover.work(step) + _CHECKPOINT_STEPS * (term.checkpoint_schedule.step is not None)
         overdue_s = lateness.overdue_s(now - self._opened_at, work=work + extra_work(term))
