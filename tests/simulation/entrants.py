@@ -5,15 +5,17 @@ from unittest.mock import patch
 from samestep.protocol.leader.membership.entrants import Entrants
 from samestep.protocol.member.following.supplier import Supplier
 
-from . import donors, job
+from . import churn, donors, job
 
 
 def simulate(world):
     """The leader's guess at an entry's time may be as wrong as it likes."""
     share = world.random.choice([0.0, 0.5, 1.0])
     with patch.object(Entrants, "is_quick", True), patch.object(Entrants, "_share", share):
-        if world.random.random() < 0.25:
+        if (draw := world.random.random()) < 0.25:
             donors.simulate(world)
+        elif draw > 0.75:
+            world.random.choice([churn.simulate, churn.simulate_any_fault])(world)
         else:
             job.simulate(world, balance=True, has_callback=world.random.random() < 0.2)
 

@@ -100,6 +100,8 @@ class Cover:
         if view.shards:
             for agent in view.behind:
                 self.roles.cover(agent)
+            if is_new and view.source is StateSource.LIVE and self.is_allowed:
+                self._name_needy()
         elif self.is_on(step) and self.recalls(step):
             self._relieve(sorted(self._stateless))
         elif self.is_on(step):
@@ -191,6 +193,7 @@ class Cover:
     def plan_step(self, step: int, result_bytes: int, *, needs_all: bool, recall: bool) -> None:
         """Call before `next_step`, or a change. The step before had results of this size."""
         if self._history.sharding:
+            self.entrants.open(step, self._view.machines)
             self.keep_from = self.all_keep_from = step
             self._needs_all_at = step if needs_all else self._needs_all_at
             return
@@ -376,6 +379,15 @@ class Cover:
             heard = self._heartbeats(self.contributors)
             entrants = [each.machine for each in heard if each.machine.id in new]
             self.entrants.take(entrants, heard, is_new=is_new)
+
+    def _name_needy(self) -> None:
+        """A sharded job's view has named their donors."""
+        loading = self.roles.having(Role.LOADING)
+        if entering := self._entering(loading):
+            new = [each for each in self._view.machines if each.id in entering]
+            self.entrants.take(new, (), is_new=True)
+        elif loading:
+            self.entrants.pass_over()
 
     def _relieve(self, agents: Sequence[int]) -> None:
         for agent in agents:

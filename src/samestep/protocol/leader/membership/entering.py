@@ -2,8 +2,8 @@
 
     The machine's workers       It is                         It has
     have yet to call `join`     `behind`, for a whole view    no slot, piece or vote
-    wait in `join`              needy, in the next view       a vote
-    have had a step committed   like any other                slots too
+    wait in `join`              needy, in the next view       a vote, and as an entrant some slots
+    have had a step committed   like any other                all its slots
     have had two                seated, in a further view     pieces too
 
 So it fetches the state and proves itself while the others compute one step, whose new weights it
@@ -95,13 +95,14 @@ def counts(term: Term, cover: Cover, view: View, step: int) -> tuple[int, ...] |
     """Each place's slots, by its workers that have the state. None if all have."""
     if not _deals(cover, view, step):
         return None
-    idle = cover.roles.having(Role.STARTING, Role.LOADING)
+    entrants = cover.roles.having(Role.LOADING).intersection(cover.entrants.shares)
+    idle = cover.roles.having(Role.STARTING, Role.LOADING) - entrants
     able = []
     for machine in view.machines:
         heartbeat = term.roster.heartbeats.get(machine.id)
         if machine.id in idle:
             able.append(0)
-        elif heartbeat is None:
+        elif heartbeat is None or machine.id in entrants:
             able.append(machine.workers)
         else:
             able.append(sum(map(bool, heartbeat.trust)))

@@ -4,6 +4,9 @@ It is an *entrant* in that step. A donor copies the state for it before computin
 slot 0 before a witness. It has as many slots fewer as those two take, so that nobody waits for it.
 If that would leave it none, it follows first, as does one that turns out to be late.
 
+A sharded job can cover nobody, so there an entry must be expected to take a small part of a step.
+Otherwise the machine only votes in its first step. See `entering.py`.
+
 How long an entry takes is learned from the steps that had one. A wrong guess costs time, and no
 bit. See journal/entrants.md.
 """
@@ -19,6 +22,8 @@ from samestep.protocol.leader.steps.lateness import Lateness
 from samestep.protocol.shared_slots import even_counts
 
 _FIRST_GUESS_S = 0.5  # A copy of a small state, its restore, and a slot with cold memory.
+_BYTES_A_SECOND = 100e6  # For a sharded job's weights, whose size the ledger has.
+_LEAST_SHARDED_SHARE = 0.75
 _WEAR = 0.9  # At each entry that held nobody up, and each that was not tried.
 _LATE_STEPS = 0.9  # The others then run out of slots, so one that has no state yet is covered.
 
@@ -37,8 +42,10 @@ class Entrants:
     @property
     def is_quick(self) -> bool:
         """Whether an entrant's workers would have time for a slot each, beside their proofs."""
-        view = self._history.view
-        return view is not None and self._share * self._history.slots >= 2 * view.world_size
+        history, share = self._history, self._share
+        if history.view is None or (history.sharding and share < _LEAST_SHARDED_SHARE):
+            return False
+        return share * history.slots >= 2 * history.view.world_size
 
     def open(self, step: int, machines: Sequence[Machine]) -> bool:
         """Returns False if the slots are dealt, so that an entry would move finished ones."""
@@ -100,8 +107,9 @@ class Entrants:
 
     @property
     def _share(self) -> float:
-        usual_s = self._lateness.usual_s
-        return max(1 - self._entry_s / usual_s, 0.0) if usual_s else 0.0
+        usual_s, sizes = self._lateness.usual_s, self._history.footprint
+        entry_s = self._entry_s + (sizes.weights / _BYTES_A_SECOND if sizes else 0.0)
+        return max(1 - entry_s / usual_s, 0.0) if usual_s else 0.0
 
     def _learn(self, step: int, machines: Sequence[Machine]) -> None:
         """An entry has held its step up if that took longer than the step before.

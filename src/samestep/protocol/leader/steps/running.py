@@ -390,8 +390,8 @@ class Running:
         self._counts = entering.counts(term, self._cover, self._view, step)
         if self._cover.entrants.shares:
             slots = recorded.slots if (recorded := term.recorded(step)) else term.history.slots
-            sides = term.routing_choice.sides
-            self._counts = self._cover.entrants.counts(slots, term.pace.counts, sides)
+            usual, sides = self._counts or term.pace.counts, term.routing_choice.sides
+            self._counts = self._cover.entrants.counts(slots, usual, sides) or self._counts
         return self._deal(step)
 
     def _deal(self, step: int) -> Directive:
