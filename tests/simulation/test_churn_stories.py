@@ -185,7 +185,7 @@ def test_no_piece_is_lost_or_updated_twice(scenario, first):
 
 @pytest.mark.parametrize("copy_s", [0, 10])
 def test_a_new_worker_has_slots_at_once_if_the_weights_come_in_a_small_part_of_a_step(copy_s):
-    job = ChurnJob(World(0), [1] * 4, steps=12, start_s=1, compute_s=4, slots=32)
+    job = ChurnJob(World(0), [1] * 4, steps=12, start_s=1, compute_s=1, slots=32)
     history, agent = job.referee.history, job.agents()[1]
     assert job.world.run(200, lambda: history.cursor == 6)
     with patch.object(entrants, "_BYTES_A_SECOND", history.footprint.weights / (copy_s or 1e-6)):
