@@ -3,12 +3,15 @@
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
 from samestep.core.entries import StateSource
 from samestep.core.errors import Exit
 from samestep.core.shards.placement import holders
-from samestep.protocol.leader.membership import entering, entrants
+from samestep.protocol.leader.membership import entering
+from samestep.protocol.leader.membership.entrants import Entrants
 from samestep.protocol.leader.recovery import shards
+from samestep.protocol.leader.steps.lateness import Lateness
 from samestep.protocol.member.shards import moves
 
 from .churn import ChurnJob
@@ -183,16 +186,17 @@ def test_no_piece_is_lost_or_updated_twice(scenario, first):
         assert any(each[name] for each in events), name
 
 
-@pytest.mark.parametrize("copy_s", [0, 10])
-def test_a_new_worker_has_slots_at_once_if_the_weights_come_in_a_small_part_of_a_step(copy_s):
-    job = ChurnJob(World(0), [1] * 4, steps=12, start_s=1, compute_s=1, slots=32)
+def test_a_new_worker_has_slots_at_once_if_the_weights_come_in_a_small_part_of_a_step():
+    job = ChurnJob(World(0), [1] * 4, steps=10, start_s=1, compute_s=1, slots=32)
     history, agent = job.referee.history, job.agents()[1]
     assert job.world.run(200, lambda: history.cursor == 6)
-    with patch.object(entrants, "_BYTES_A_SECOND", history.footprint.weights / (copy_s or 1e-6)):
-        job.strike([], [agent.local_workers[0]])
-        workers = agent.member.context.local_workers
-        assert job.world.run(100, lambda: workers.joining)
-        assert job.world.run(100, lambda: workers.all[0].run)
-    assert workers.all[0].run.assignment.proof == 0
-    assert bool(workers.all[0].run.assignment.shared) == (not copy_s)
+    job.strike([], [agent.local_workers[0]])
+    workers = agent.member.context.local_workers
+    assert job.world.run(100, lambda: workers.joining)
+    assert job.world.run(100, lambda: workers.all[0].run)
+    assert workers.all[0].run.assignment.proof == 0 and workers.all[0].run.assignment.shared
     assert all(each.source is StateSource.LIVE for each in later_views(job))
+    guess = Entrants(history, Lateness(history))
+    assert guess.is_quick
+    history.footprint = replace(history.footprint, weights=1 << 30)
+    assert not guess.is_quick
