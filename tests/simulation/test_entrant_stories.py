@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from samestep.core.entries import Policy, StateSource
 from samestep.core.messages.workers import Donate, SlotClaim
+from samestep.protocol.leader.membership.entrants import Entrants
 from samestep.protocol.member.following.supplier import Supplier
 
 from .donors import CountingJob
@@ -115,6 +116,18 @@ def test_one_is_covered_only_once_however_long_the_step_then_takes(job):
         assert job.world.run(20, lambda: new.machine.id in new.member.context.directive.following)
         job.agents()[1].local_workers[0].pause(6)
         comes_to(job, step + 1)
+
+
+def test_nobody_is_taken_for_late_when_a_pool_that_had_become_small_grows(job, computed):
+    add(job, 2)
+    comes_to(job, 90)
+    for agent in job.agents()[2:]:
+        agent.die()
+    comes_to(job, 92)
+    with patch.object(Entrants, "_share", 0.4):  # So the entrants wait for the others.
+        step = max(ready_at(job, each) for each in add(job, 2)) + 1
+        comes_to(job, step + 1)
+    assert len(computed[step]) == 4 and computed[step].total() == SLOTS
 
 
 def test_an_entrant_has_fewer_slots_once_an_entry_has_held_a_step_up(job, computed):

@@ -279,7 +279,9 @@ class Cover:
         short = self.following or any(
             x.activity.starting for x in self._heartbeats(self._view.machines)
         )
-        return 1 + bool(short) + (step <= self._unusual_until and not self.entrants.ids)
+        if self.entrants.ids:
+            return self.entrants.work + bool(short)
+        return 1 + bool(short) + (step <= self._unusual_until)
 
     def without_state(self) -> list[int]:
         """The entrants that have yet to get it."""

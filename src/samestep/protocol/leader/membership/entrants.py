@@ -24,6 +24,7 @@ from samestep.protocol.shared_slots import even_counts
 _FIRST_GUESS_S = 0.5  # A copy of a small state, its restore, and a slot with cold memory.
 _BYTES_A_SECOND = 100e6  # For a sharded job's weights, whose size the ledger has.
 _LEAST_SHARDED_SHARE = 0.75
+_MOST_WORK = 4  # The last step may have had a fault.
 _WEAR = 0.9  # At each entry that held nobody up, and each that was not tried.
 _LATE_STEPS = 0.9  # The others then run out of slots, so one that has no state yet is covered.
 
@@ -98,8 +99,15 @@ class Entrants:
             heapreplace(turns, ((counts[place] + 1) / machines[place].workers, place))
         return tuple(counts)
 
+    @property
+    def work(self) -> float:
+        """In usual steps. It may take as long as the last, since a pool that grows was small."""
+        commits, usual_s = self._history.recent_commits, self._lateness.usual_s
+        last = (commits[-1].time - commits[-2].time) / usual_s if usual_s else 1.0
+        return min(max(last, 1.0), _MOST_WORK)
+
     def are_overdue(self, elapsed_s: float) -> bool:
-        return elapsed_s > _LATE_STEPS * self._lateness.usual_s
+        return elapsed_s > _LATE_STEPS * self.work * self._lateness.usual_s
 
     def were_late(self, agents: Collection[int]) -> None:
         if not self.ids.isdisjoint(agents):
