@@ -23,7 +23,7 @@ SLOTS = 24
 
 
 @pytest.fixture
-def job(monkeypatch):
+def job(request, monkeypatch):
     """Three of five machines, whose slots take half a second each."""
     claims, work, say = Worker._claims, Worker._work, Worker._say
 
@@ -42,7 +42,8 @@ def job(monkeypatch):
     monkeypatch.setattr(Worker, "_say", never_settles)
     monkeypatch.setattr(Worker, "_claims", noted)
     monkeypatch.setattr(Worker, "_work", longer)
-    policy = Policy(5, 2, deadline_s=60, machine_timeout_s=10, pool=True)
+    timeout_s = getattr(request, "param", 10)
+    policy = Policy(5, 2, deadline_s=60, machine_timeout_s=timeout_s, pool=True)
     sizes = {"workers": [1] * 3, "steps": 1000, "slots": SLOTS}
     job = Job(World(0), coordinators=1, policy=policy, compute_s=0.001, **sizes)
     job.start, job.habits.period = replace(job.start, balance=True), 64
@@ -139,6 +140,15 @@ def test_an_entrant_has_fewer_slots_once_an_entry_has_held_a_step_up(job, comput
             shares.append(computed[step][agent])
             agent.local_workers[0].crash()
     assert 1 < shares[-1] < shares[0]
+
+
+@pytest.mark.parametrize("job", [2], indirect=True)
+def test_a_time_out_that_is_shorter_than_a_step_loses_no_survivors_work(job, computed):
+    step, [*survivors, lost] = job.referee.history.cursor, job.agents()
+    job.world.run(0.2)
+    lost.pause(100)
+    comes_to(job, step + 1)
+    assert sum(computed[step][each] for each in survivors) == SLOTS
 
 
 def test_a_replay_takes_a_machine_in(job, computed):

@@ -193,7 +193,6 @@ class Cover:
     def plan_step(self, step: int, result_bytes: int, *, needs_all: bool, recall: bool) -> None:
         """Call before `next_step`, or a change. The step before had results of this size."""
         if self._history.sharding:
-            self.entrants.open(step, self._view.machines)
             self.keep_from = self.all_keep_from = step
             self._needs_all_at = step if needs_all else self._needs_all_at
             return
@@ -208,9 +207,9 @@ class Cover:
 
     def next_step(self, step: int) -> None:
         """Chooses who follows at `step`, in the same view."""
+        self.entrants.open(step, self._view.machines)
         if self._history.sharding:
             return
-        self.entrants.open(step, self._view.machines)
         before, ready = self.following, self.roles.having(Role.READY)
         for agent in ready:
             self.roles.let_go(agent)

@@ -119,6 +119,8 @@ class CoverReview:
         if not lateness.usual_s:
             return set()
         left_s = lateness.usual_s - (term.port.now() - self._opened_at)
+        # But the time-out ends the view, which loses their work, so the poll must be over by then.
+        left_s = min(left_s, term.roster.policy.machine_timeout_s - 2 * lateness.answer_s)
         is_early = term.directive.action is Action.RUN and not term.directive.waves
         least_s = lateness.missed_heartbeats * term.roster.policy.heartbeat_s
         return self._quiet(agents, max(least_s, left_s) if is_early else least_s)
