@@ -447,6 +447,7 @@ class Heartbeat(Record, frozen=True, tag=True):
     uncopied: tuple[Copy, str] | None = None  # The last such order that has failed, and why.
     collects: bool = False  # See `Delivered`.
     rank_zero: Stand | None = None  # If it has that rank.
+    dealt: Directive | None = None  # For a new leader, the last by which its step has run.
 
 
 class Packed(Record, frozen=True, tag=True):

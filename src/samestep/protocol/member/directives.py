@@ -95,6 +95,8 @@ class Directives:
         if view is not None and new_view:
             self._enter(view)
         context.directive = directive
+        if directive.action is Action.RUN:
+            self._heartbeats.dealt = directive
         # A spare claims its folder too, so that it is known when it comes back. But not during a
         # roll call, whose view may be that of a fork's parent, or of a release without job ids.
         if context.view and (context.place is not None or directive.action is not Action.WAIT):

@@ -9,6 +9,7 @@ from samestep.core.errors import DEPARTURE, Cause, Exit
 from samestep.core.messages.agents import (
     Action,
     Activity,
+    Directive,
     Enrolled,
     ExitOrder,
     Following,
@@ -25,6 +26,7 @@ from samestep.protocol.member.context import Context
 from samestep.protocol.member.worker import Phase
 
 IDLE_S = 0.5  # A machine is idle once all of its workers have waited this long with no progress.
+_TELLERS = 32
 _UNANSWERED = 3  # A spare with notice goes unbidden after so many heartbeats without a reply.
 
 
@@ -41,6 +43,7 @@ class Heartbeats:
         self.enlisted = False  # Whether this agent has seen the job commit a step.
         self.uncopied: tuple[Copy, str] | None = None
         self.learned: Learned | None = None
+        self.dealt: Directive | None = None
         self._context, self._port = context, context.port
         self._unreachable: set[int] = set()
         self._saved: Saved | None = None
@@ -188,6 +191,7 @@ class Heartbeats:
             uncopied=self.uncopied,
             rank_zero=context.barriers.rank_zero,
             learned=self.learned,
+            dealt=self._dealt_for_new_leader(),
             delays=borders.coded(self._port.data.delays(), context.view),
             notice_s=None if self._gone_at is None else self._gone_at - self._port.now(),
             slow_disk=self._slow_disk,
@@ -211,6 +215,12 @@ class Heartbeats:
                 bool(local_workers.late_metrics),
             ),
         )
+
+    def _dealt_for_new_leader(self) -> Directive | None:
+        """It lists every machine's slots, so only a few machines send it."""
+        directive, place = self._context.directive, self._context.place
+        is_new = directive.action is Action.WAIT and not directive.dealing
+        return self.dealt if is_new and place is not None and place < _TELLERS else None
 
     def _activity(self, *, idle: bool) -> Activity:
         context, local_workers = self._context, self._context.local_workers

@@ -28,7 +28,7 @@ from samestep.protocol.leader.integrity.proofs import least_trust, rank_to_resta
 from samestep.protocol.leader.membership import departures, entering, first_rank, unstarted
 from samestep.protocol.leader.membership.cover import Cover
 from samestep.protocol.leader.membership.leavers import Leavers, reason_to_stay
-from samestep.protocol.leader.recovery import carried, shards, survivor
+from samestep.protocol.leader.recovery import begun_step, carried, shards, survivor
 from samestep.protocol.leader.recovery.lost_keeper import KeeperWait
 from samestep.protocol.leader.recovery.plan import (
     OTHER_INITIAL_STATE,
@@ -160,6 +160,9 @@ class RollCall:
             self._wait_for("a spare, to check the work of a suspect")
             return None
         machines = suspects.reseated(self._history, reviewers)
+        keeps_work = not resize and begun_step.keeps_machines(self._term, self._cover, machines)
+        if keeps_work and self._plan_to_cover(same := tuple(self._members.values())):
+            machines = same
         recovery, behind = self._plan_to_cover(machines) or (None, ())
         if recovery is None and not self._all_answered(set(self._members)):
             self._wait_for_answers(self._unanswered)

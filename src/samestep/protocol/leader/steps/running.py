@@ -31,7 +31,7 @@ from samestep.protocol.leader.membership import departures, entering, first_rank
 from samestep.protocol.leader.membership.changes import Changes
 from samestep.protocol.leader.membership.cover import Cover, Relief
 from samestep.protocol.leader.membership.cover_review import CoverReview
-from samestep.protocol.leader.recovery import carried, donors, shards, survivor
+from samestep.protocol.leader.recovery import begun_step, carried, donors, shards, survivor
 from samestep.protocol.leader.recovery.plan import reason_to_go_back
 from samestep.protocol.leader.recovery.roll_call import EndOfView
 from samestep.protocol.leader.steps.closing import REPLAYED, close_step, must_save_first
@@ -54,6 +54,7 @@ class Running:
         self._audits = Audits(term, view)
         self._stopping = Stopping(term, view)
         self._nears_stop = False
+        self._dealt = begun_step.deal_to_keep(term, cover, view)
         term.next_dealing()
         self._tally = self._last_tally = Tally(term.dealing, view.start)
         self._misfit: Heartbeat | None = None  # The first that has one.
@@ -398,9 +399,9 @@ class Running:
         """Begins an attempt, and returns the directive that must be announced next."""
         term = self._term
         self._tally, self._opened_serial = Tally(term.dealing, step), term.directive.serial + 1
-        has_begun = term.directive.step == step != term.unbegun and term.directive.dealing > 0
-        keeps_work = has_begun and self._cover.covers_late
-        self._waves = next_waves(term.directive, self._cover.following) if keeps_work else ()
+        last = begun_step.last_deal(term, self._cover)
+        keeps_work = last is not None and last.step == step
+        self._waves = next_waves(last, self._cover.following) if last and keeps_work else ()
         self._review, self._witness = CoverReview(term, self._cover), None
         if self._cover.must_prove(step) if term.balances else self._untested:
             working = [
@@ -459,7 +460,7 @@ class Running:
         slots = recorded.slots if recorded else history.slots
         term.pace.fit_slots(slots, term.routing_choice.sides)
         is_busy = bool(self._counts) or self._witness is not None
-        return Directive(
+        directive = Directive(
             term.directive.term,
             0,
             self._view.number,
@@ -516,6 +517,7 @@ class Running:
             or step in history.retention.kept
             or step == history.old_end,
         )
+        return begun_step.as_dealt(directive, self._dealt)
 
     def _learn_from_step(self) -> None:
         term, tally, now = self._term, self._tally, self._term.port.now()
