@@ -1,4 +1,4 @@
-"""A sharded job that notes every shared file which its worker has had mapped."""
+"""A sharded job that notes every shared file which its worker has had mapped, or has made."""
 
 import json
 import re
@@ -7,8 +7,10 @@ from pathlib import Path
 import numpy as np
 
 import samestep
+from samestep.transport import memory
 
 weights, files = {"w": np.zeros(1 << 21, np.float32)}, {}
+made, memfd_create = [], memory.memfd_create
 sharded = samestep.Sharded(weights, lambda piece: {}, copies=1)
 
 
@@ -22,14 +24,23 @@ def body(step):
     sharded.update(step, update)
 
 
+def noting(name):
+    made.append(name)
+    return memfd_create(name)
+
+
 def update(piece):
     piece.weights += piece.sum
 
 
 data, state = samestep.Manifest.from_counts([1000]), {"weights": weights, "sharded": sharded}
 with samestep.join(data, seed=5, global_batch=8, slots=8, steps=12, state=state) as job:
-    for _ in job.steps(body):
-        pass
+    for step, _ in job.steps(body):
+        if step.number == 1:
+            memory.memfd_create = noting
+        elif step.number == 10:
+            memory.memfd_create = memfd_create
 assert (weights["w"] == 12 * 28).all()
+assert not made
 Path(f"pages-{job.rank}.json").write_text(json.dumps(sum(files.values()) / weights["w"].nbytes))
 Path(f"model-{job.rank}.json").write_text("{}")

@@ -106,12 +106,13 @@ def test_room_that_is_sent_back_is_the_same_memory_until_both_have_let_go(loop):
     arena, agent, worker = Arena(loop), ArrayLender(writable=True), ArrayLender(writable=False)
     _first = arena.take(MIB)
     envelope, slab = agent.wrap(None, lent := arena.take(MIB))
-    at, room = place(lent), writable(worker.unwrap(envelope, deque([os.dup(slab.fileno())])))
+    at, room = place(lent), worker.unwrap(envelope, deque([os.dup(slab.fileno())]))
+    room = writable(room, 10_000)
     room[:] = 3
     envelope, file = worker.wrap(None, room)
     del lent, room
     given = agent.unwrap(envelope, deque())
-    assert (place(given), file, given.min()) == (at, None, 3)
+    assert (place(given), file, given.tolist()) == (at, None, [3] * 10_000)
     agent.unwrap(worker.wrap(None, None)[0], deque())
     assert place(arena.take(MIB)) != at
     del given

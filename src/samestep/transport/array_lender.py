@@ -2,8 +2,7 @@
 
 The sender keeps a lent array alive, and so out of its pool, until the receiver has let go of every
 view of it. Each region's descriptor is sent once, and stays mapped until the sender frees it.
-Neither end keeps a *gift*, which goes with its last view. A borrowed extent of the agent's arena
-can be sent back, and is then named by its ticket alone.
+A borrowed extent of the agent's arena can be sent back, and is then named by its ticket.
 """
 
 import errno
@@ -17,16 +16,17 @@ import msgspec
 import numpy as np
 
 from samestep.system.linux import too_many_files
+from samestep.transport import memory
 from samestep.transport.memory import Bytes, Lease, Region, extent_of, region_of
 
 Message = TypeVar("Message")
-_GIFT = -1  # In place of a ticket.
+_SENT_BACK = -1  # In place of a region.
 
 
 class Envelope(msgspec.Struct, Generic[Message], array_like=True, omit_defaults=True, gc=False):
     message: Message
-    # The array's bytes, the ticket, region and size of one that is lent, or the receiver's ticket.
-    data: bytes | tuple[int, int, int] | int | None = None
+    # The array's bytes, or the ticket, region and size of an array that is lent.
+    data: bytes | tuple[int, int, int] | None = None
     returned: tuple[int, ...] = ()  # The tickets of borrowed arrays that are given back.
     freed: tuple[int, ...] = ()  # The regions that the sender has freed.
     start: int | None = None  # Where a lent array lies in its region, if it is an extent.
@@ -61,14 +61,11 @@ class ArrayLender:
         region, envelope.start, lease = extent_of(data) or (region_of(data), None, None)
         if isinstance(lease, _Loan):
             assert lease.returned is self._returned
-            envelope.data = lease.ticket
+            envelope.data = lease.ticket, _SENT_BACK, len(data)
             return envelope, None
         if region is None:
             envelope.data = data.tobytes()
             return envelope, None
-        if region.is_gift:
-            envelope.data = _GIFT, region.id, len(data)
-            return envelope, region
         ticket, region_id, freed = next(self._tickets), region.id, self._freed
         self._lent[ticket] = data
         envelope.data = ticket, region_id, len(data)
@@ -82,19 +79,15 @@ class ArrayLender:
             del self._lent[ticket]
         for region_id in envelope.freed:
             del self._borrowed[region_id]
-        if isinstance(envelope.data, int):
-            return self._lent[envelope.data]
         if not isinstance(envelope.data, tuple):
             return None if envelope.data is None else np.frombuffer(envelope.data, np.uint8)
         ticket, region_id, size = envelope.data
-        region = None if ticket == _GIFT else self._borrowed.get(region_id)
-        if region is None:
+        if region_id == _SENT_BACK:
+            return memory.writable(self._lent[ticket], size)
+        if (region := self._borrowed.get(region_id)) is None:
             if not descriptors:
                 raise OSError(errno.EMFILE, too_many_files())
-            region = Region(descriptors.popleft())
-            if ticket == _GIFT:
-                return region.lend(size, writable=self._writable)
-            self._borrowed[region_id] = region
+            region = self._borrowed[region_id] = Region(descriptors.popleft())
         lease = _Loan(ticket, self._returned)
         return region.lend(size, lease, writable=self._writable, start=envelope.start)
 

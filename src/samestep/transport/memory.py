@@ -123,7 +123,6 @@ class Region:
 
     def __init__(self, descriptor: int, *, private: bool = False) -> None:
         self.id = next(_ids)
-        self.is_gift = False  # See `as_gift`.
         self.size = os.fstat(descriptor).st_size
         self._descriptor = descriptor
         self._close = weakref.finalize(self, os.close, descriptor)
@@ -257,10 +256,11 @@ def extent_of(array: Bytes) -> tuple[Region, int, Lease | None] | None:
     return None
 
 
-def writable(extent: Bytes) -> Bytes:
-    found = extent_of(extent)
-    assert found is not None
-    return found[0].lend(len(extent), found[2], start=found[1])
+def writable(extent: Bytes, size: int | None = None) -> Bytes:
+    """An extent, or its first `size` bytes, which are an extent too."""
+    found, size = extent_of(extent), len(extent) if size is None else size
+    assert found is not None and size <= len(extent)
+    return found[0].lend(size, found[2], start=found[1])
 
 
 def held(array: Bytes) -> Bytes | None:
@@ -285,13 +285,6 @@ def _can_hold() -> bool:
         del mapping
         return was_held and not region.is_held()
     return False
-
-
-def as_gift(array: Bytes) -> Bytes:
-    """Marks memory that is sent once and never used again, so that its receiver can free it."""
-    if region := region_of(array):
-        region.is_gift = True
-    return array
 
 
 def sealed(array: Bytes) -> Bytes:
@@ -356,7 +349,7 @@ class Pool:
         def give_back() -> None:
             is_ours = not exposed or self._exposed.pop(region, None) is not None
             # After a fork, a child may still be looking at it.
-            if is_ours and not region.is_gift and _forks.count() == forks:
+            if is_ours and _forks.count() == forks:
                 free.append((step, region))
 
         return region.lend(size, Lease(give_back))

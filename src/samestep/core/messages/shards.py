@@ -42,6 +42,12 @@ class PieceSum(Record, frozen=True, tag=True):
     """Comes with the sum for the `Update` that follows, or the difference for a `Decode`."""
 
 
+class DifferenceRoom(Record, frozen=True, tag=True):
+    """Comes before a trial, with an extent of the arena that the longest difference fits."""
+
+    piece: int
+
+
 class Writing(IntEnum):
     """Where an update puts the piece's new state."""
 
@@ -122,5 +128,7 @@ class DropRun(Record, frozen=True, tag=True):
     """Abandons the run at once, since a step function may have changed the state for a moment."""
 
 
-ToHolder = Build | PieceSum | Update | Decode | SeekFlip | NewWeights | Room | DropRun
+ToHolder = (
+    Build | PieceSum | DifferenceRoom | Update | Decode | SeekFlip | NewWeights | Room | DropRun
+)
 FromHolder = Declared | PieceDone | RoomWanted

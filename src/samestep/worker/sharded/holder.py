@@ -18,6 +18,7 @@ from samestep.core.errors import UsageError
 from samestep.core.messages.shards import (
     Build,
     Decode,
+    DifferenceRoom,
     NewWeights,
     PieceDone,
     PieceSum,
@@ -56,7 +57,7 @@ class Piece:
 
 
 First = Callable[[Piece], Mapping[str, Any]]
-_Order = Build | PieceSum | Update | Decode | SeekFlip | NewWeights
+_Order = Build | PieceSum | DifferenceRoom | Update | Decode | SeekFlip | NewWeights
 _LOOK_S = 0.001  # How often it looks for more orders while a hand is free.
 
 
@@ -85,6 +86,7 @@ class Holder:
         self._session, self._weights, self._first, self._seed = session, weights, first, seed
         self._hands, self._is_updating = hands, False
         self._sum: Bytes | None = None
+        self._rooms: dict[int, Bytes] = {}  # By piece.
 
     def serve(self, order: ToHolder, data: Bytes | None) -> None:
         """Also serves the orders that come meanwhile. All of them are done when it returns."""
@@ -111,6 +113,8 @@ class Holder:
         match order:
             case PieceSum():
                 self._sum = data
+            case DifferenceRoom(piece):
+                self._rooms[piece] = data
             case Update():
                 assert self._sum is not None
                 change, self._sum = self._prepare(update, order, data, self._sum), None
@@ -194,8 +198,10 @@ class Holder:
             return partial(_give_up, step, f"make the new weights of piece {order.piece}", why)
         width = self._weights.dtypes[order.piece].itemsize
         codes = differences.pays(order.link_rate, width, self._hands)
-        difference = differences.make(base, weights, width, memory.allocate, codes=codes)
-        return self._answer(PieceDone(Ends.of(difference).result, None), memory.as_gift(difference))
+        room = self._rooms.pop(order.piece)
+        allocate = partial(memory.writable, room) if memory.extent_of(room) else _private
+        difference = differences.make(base, weights, width, allocate, codes=codes)
+        return self._answer(PieceDone(Ends.of(difference).result, None), difference)
 
     def _written(self, weights: Bytes, state: Bytes, *, is_new: bool) -> Report:
         done = PieceDone(checksum(weights), block_of(state), totals_of(_arrays_in(state)))

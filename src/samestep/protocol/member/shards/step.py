@@ -17,6 +17,7 @@ from samestep.core.messages.peers import OfSums, SubtreeOffer, SubtreeWanted
 from samestep.core.messages.shards import (
     Build,
     Decode,
+    DifferenceRoom,
     HeldPieces,
     Misfit,
     NewWeights,
@@ -193,7 +194,10 @@ class ShardedStep:
         self.review_room()
         voters = self._local_workers.voters
         runs = [worker.run for worker in voters if worker.run]
-        if not self._step and all(run.assignment.action >= Action.CLOSE for run in runs):
+        ends = all(run.assignment.action >= Action.CLOSE for run in runs)
+        if runs and ends:
+            self._port.data.arena.resize(0)  # The code after the loop may need the memory.
+        if not self._step and ends:
             return True  # The job ends before it needs any.
         able = [x for x in [x for x in voters if x.trusted] or voters if x.takes_errands]
         # One more than it works on, so that a worker finds its next piece waiting.
@@ -295,6 +299,8 @@ class ShardedStep:
         piece = next((x for x in self._untried if x in self._sums and x in pieces.held), None)
         if piece is not None:
             self._untried.remove(piece)
+            room = self._port.data.arena.take(HEAD.size + len(self._sums[piece]))
+            self._port.workers.send(worker.local_rank, DifferenceRoom(piece), room)
             order = Update(piece, Writing.NOWHERE, self._port.data.link_rate())
             self._order(worker, order, pieces.held[piece].data, partial(self._publish, piece))
         elif not self._step and (missing := pieces.missing):
