@@ -42,3 +42,48 @@ A sharded view's placement is still whole, and a fork writes its parent's views 
 A view closed them all, since it may have ended for a connection that moves nothing and reports no error. Nobody is blamed for such a one, so "close only those that were blamed" is not enough.
 A connection now stays if a step passed in the last view, that view used it, neither end is behind, and the view was planned or lost a machine (`lasting_links.py`).
 So a stuck connection survives one view at most, and those that the routes no longer use do not pile up.
+
+## A roll call within a step
+
+A worker goes on with its run if it keeps its slots, and dealings see to that within a view. Two things still moved them. A new leader did not know in which order machines had been covered,
+and any roll call dropped the lost followers, which shifts every place. Now the first 32 machines tell a new leader their last directive, and a lost follower stays listed until the step has passed (`recovery/begun_step.py`).
+The design had that roll call end in a dealing. It ends in a view of the same machines, which keeps the same work and needs no second way to begin a term.
+
+In the simulator, 8 of 32 machines fell silent with the leader, within a step of 2 s that had 256 slots. These are four seeds, and the election's time is left out:
+
+| | Before: steps | Slots computed twice | After: steps | Slots |
+| --- | --- | --- | --- | --- |
+| That alone | 1.1 to 1.3 | 0 | The same | 0 |
+| One more is lost in the recovery | 1.5 to 2.2 | 0 | The same | 0 |
+| One had been covered before | 2.3 to 2.5 | 41 to 62 | 1.3 | 0 |
+| Both | 2.3 to 2.5 | 41 to 62 | 1.5 to 2.2 | 0 |
+
+The slowest seed misses the aim of two steps. A first measurement showed live machines left behind too. That was the simulator, whose new leader does not call the agents as a real one does.
+
+## What each gains by itself
+
+These are single runs on a busy host, so trust the counts.
+
+| Change | Measured on | Before | After |
+| --- | --- | --- | --- |
+| Connections stay | 24 real agents, 1 MiB, 7 departures with notice in 40 s: connections dialled | 3,592 in 7 views | 1,732 in 10 |
+| | Share of the calm rate | 74% | 69% |
+| Changes and differences | 400 simulated machines, 3 changes in 60 s: the leader's messages and MB a second, heartbeats' replies included | 535 and 0.23 | 458 and 0.13 |
+| | 64 simulated, a notice every 5 s: share of bare compute | 85% | 85% |
+| | The same, unwarned, before dealings | 25% | 29% |
+
+**Neither has shown a gain in steps that exceeds the noise.** On one host a connection and a round of answers take milliseconds, and in the simulator nothing. They are meant for real links and for width,
+where they have not been measured. What a departure costs the leader no longer includes the list's bytes. It still makes a plan in linear time.
+
+## What failed
+
+**Keeping every trouble across a change.** A leaver is sent away as the view is recorded, and may exit before a voter has heard of it. A roll call's view had always wiped that failed link.
+On real processes six of seven departures now cost a roll call, and no simulated seed noticed, since that costs only time. A failed link is now forgotten, since a bad one fails again.
+
+**A change skipped what happens between two steps.** It returned before the followers were reviewed and a checkpoint was begun. With a change at every step, neither would ever have come. See [overdue checkpoints](overdue-checkpoints.md).
+
+## Tests
+
+`test_change_stories.py` has a voter that hears nothing, and a leader that dies after each of a change's messages in turn, sharded and not. `test_burst_stories.py` has the burst.
+The scenario `changes` resizes jobs of five kinds again and again, and strikes as each change begins. It catches three planted bugs.
+Forgetting all trouble at a change was planted too, and a short search found no seed that catches it, probably since other checks also see a lost pass or keeper. A story checks it.

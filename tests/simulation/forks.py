@@ -98,7 +98,7 @@ def simulate(world, *, has_callback=False):
         job.start = replace(job.start, balance=balance)
         job.habits.has_callback = has_callback
         run_to_the_end(job, ForkFaults)
-    views = (x for x in map(entries.decode, job.ledger.reported) if isinstance(x, View))
+    views = (x for x in LedgerReader.decode(job.ledger.reported).entries if isinstance(x, View))
     own = [view for view in views if view.job == job.referee.history.job]
     require(own and all(view.start >= at for view in own), "the fork ran a step of its parent's")
     if job.slots:

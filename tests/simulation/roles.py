@@ -14,6 +14,7 @@ from samestep.core.messages.agents import ExitOrder, FromLeader, Heartbeat, Resu
 from samestep.core.messages.following import Fetch, Piece
 from samestep.core.messages.peers import Chunk
 from samestep.core.messages.saving import Saved
+from samestep.core.next_views import shortened
 from samestep.core.reduce.arithmetic import checksum
 from samestep.protocol.history import History
 from samestep.protocol.leader.leader import Leader
@@ -403,7 +404,7 @@ class JobCoordinator(Coordinator):
             (self.leader.heartbeat if isinstance(message, Heartbeat) else self.leader.vote)(message)
 
     def learned(self, index, payload):
-        entry = entries.decode(payload)
+        entry = self.history.whole(entries.decode(payload))
         if index == len(self.ledger.reported):
             self.job.referee.reported(index, entry)
             self.job.keeper.reported(entry)
@@ -457,6 +458,8 @@ class _LeaderPort:
             entry = replace(entry, shared="shared", token=next(self._coordinator.job.tokens))
         if isinstance(entry, entries.View) and self._coordinator.job.keeper.folder is not None:
             entry = replace(entry, shared="shared")
+        if isinstance(entry, entries.View):
+            entry = shortened(self._coordinator.history.view, entry)
         self._coordinator.node.append([entries.encode(entry)])
 
     def entries_everywhere(self):

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from samestep.core import entries
 from samestep.core.entries import Policy, StateSource
 from samestep.core.messages.agents import Directive, Heartbeat, HeartbeatReply
+from samestep.postmortem.ledger_reader import LedgerReader
 from samestep.protocol.leader.recovery.change import Change
 from samestep.protocol.member.directives import Directives
 
@@ -120,6 +121,16 @@ def test_a_leaver_that_exits_before_a_voter_has_heard_of_the_change_is_no_fault(
     agent.member.unreachable(leaver.machine, "the other end closed the connection")
     comes_to(job, history.cursor + 2)
     assert history.view.number == number + 1
+
+
+def test_the_ledger_has_the_difference_and_its_reader_the_whole_view():
+    job = pool()
+    CAUSES["notice"](job)
+    assert job.world.run(60, lambda: job.referee.history.view.number == 2)
+    stored = entries.decode(job.ledger.reported[-1])
+    assert (stored.left, stored.joined, stored.view.machines) == ((3,), (), ())
+    read = LedgerReader.decode(job.ledger.reported).entries
+    assert [each for each in read if isinstance(each, entries.View)] == job.referee.passes.views
 
 
 def dies_after(messages, cause, kind):

@@ -1,0 +1,40 @@
+# A checkpoint that churn has made overdue
+
+## The problem
+
+A real pool of 128 machines, with a departure every 5 s, saved no checkpoint in eight minutes. With `balance`, a checkpoint must not pass by a follower that owes passes.
+It can be resumed from only once a later state is recorded, and that has the same rule. A machine that has gone follows until its time-out, so under churn one nearly always does.
+After a deadline the job recalled its followers, and so waited for the dead, while the next ones died. And a view's first step never began an unsharded job's checkpoint.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Save beside followers, and hold the entry back until they have caught up or left | Not built. A follower's carried data would be missing, and the recorded state has the same need |
+| Let a try outlive the cover of a machine that has ended its pass | Not built. A share counts only with its machine's vote, and up to 64 machines have one |
+| Once overdue, drop silent followers, recall the rest, and try in each step | Built first. Two steps must pass with no loss, so the wait grows exponentially with the losses in a step. Ten simulated machines that lost one every 2 s took 31 s for a period of 16, and over 76 s for one of 48 |
+| **The same, but save and compare in a pause between two steps** | Chosen. No slot is computed in it, so it does not last longer with the step. Those machines then kept within one and a half periods of 20 s |
+
+The pause is the closing vote that already lets ranks compare their data before a resize. A machine that falls silent in it is dropped, and it is tried again at once, which loses no work.
+It ends in a roll call, and the writers finish in the background. In 64 simulated machines the two pauses took about 1 s together.
+
+A checkpoint is overdue a quarter of its period after a follower first held it up, or after a deadline if that is less. A quarter counts as two time-outs at least, so that one lost machine holds no step up.
+So the bound of half a period needs a period of well over four time-outs, and of several steps.
+
+## Measured
+
+64 simulated machines, steps of 2 s, unwarned losses, 400 s, one seed each:
+
+| | A loss every | Period | Checkpoints | Longest without one |
+| --- | --- | --- | --- | --- |
+| Before dealings and changes | 5 s | 60 s | 3 | 205 s |
+| Tries in each step | 5 s | 80 s | 4 | 103 s |
+| Pauses | 5 s | 80 s | 4 | 104 s |
+| Pauses | 2.5 s | 80 s | 4 | 107 s |
+
+The first row also lacks dealings, so it does not show this change by itself. `test_overdue_stories.py` does: with the rule planted away, the same job misses the bound.
+The run with pauses made 128 steps, and the one without 142. Other changes landed between those two runs, and the gap was not explained. Over their first 200 s they made 68 and 70.
+
+**The cost.** A machine that has been silent for two heartbeats is dropped in a pause, though it might have come back. It then starts again, and the log names its lost passes.
+
+The scenario `pauses` makes every checkpoint overdue, among the usual faults.
