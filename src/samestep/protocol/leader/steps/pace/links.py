@@ -23,8 +23,9 @@ from samestep.protocol.leader.steps.pace.rates import Rates
 from samestep.protocol.tally import Tally
 
 _LEAST_GAIN = 0.03  # The fraction of a step that other owners must be forecast to save.
-# Owners change once the old ones have lost so much. That doubles with each change, for a while.
-_PATIENCE, _LEAST_PATIENCE_S = 0.1, 2.0
+# Owners change once the old ones have lost this part of the slots' time, and these seconds. Both
+# double with each change. A step's whole time would not do, since the first includes the start.
+_PATIENCE, _LEAST_PATIENCE_S = 0.15, 2.0
 _CALM_STEPS = 16  # After so many with nothing to gain, the patience halves.
 _EQUAL_SHARE = 64  # In `Routing.shares`.
 
@@ -93,14 +94,15 @@ class Links:
             self.speeds = {x: speed for x, speed in self.speeds.items() if x in speeds}
         elif not self.moves_owners:
             self._lost_s, self._calm = self._lost_s + gain_s, 0
-            if self._lost_s >= max(_PATIENCE * step_s, _LEAST_PATIENCE_S) * 2**self._changes:
+            if self._lost_s >= max(_PATIENCE * self._busy_s, _LEAST_PATIENCE_S) * 2**self._changes:
                 self.speeds, self.moves_owners = speeds, True
                 self._lost_s, self._changes = 0.0, self._changes + 1
 
     def _gain_s(self, history: History, view: View, speeds: Mapping[int, float]) -> float:
         assert history.sharding is not None
         machines, lengths = contributors(view, view.behind), history.sharding.lengths
-        subtrees = max(history.slots / self._width, len(machines))
+        whole, rest = divmod(-(-history.slots // len(machines)), self._width)
+        subtrees = len(machines) * (whole + rest.bit_count())
 
         def tail_s(placement: Placement) -> float:
             """How long the last owner receives after the slots. Each machine's last comes then."""
