@@ -11,12 +11,13 @@ from samestep.transport import memory
 
 weights, files = {"w": np.zeros(1 << 21, np.float32)}, {}
 made, memfd_create = [], memory.memfd_create
+noise = np.random.default_rng(0).integers(1000, size=1 << 21).astype(np.float32)
 sharded = samestep.Sharded(weights, lambda piece: {}, copies=1)
 
 
 def body(step):
     for part in step.parts:
-        sharded.contribute(part, "w", np.full(1 << 21, part.slot, np.float32))
+        sharded.contribute(part, "w", part.slot * noise)
         maps = re.findall(
             r"(?m)^(\w+)-(\w+) .* (\d+) +/memfd:", Path("/proc/self/maps").read_text()
         )
@@ -40,7 +41,7 @@ with samestep.join(data, seed=5, global_batch=8, slots=8, steps=12, state=state)
             memory.memfd_create = noting
         elif step.number == 10:
             memory.memfd_create = memfd_create
-assert (weights["w"] == 12 * 28).all()
+assert (weights["w"] == 12 * 28 * noise).all()
 assert not made
 Path(f"pages-{job.rank}.json").write_text(json.dumps(sum(files.values()) / weights["w"].nbytes))
 Path(f"model-{job.rank}.json").write_text("{}")
