@@ -15,7 +15,7 @@ Every subtree, and every difference, was a new shared file that served once. And
 **Why the gate still cannot deadlock.** A request names the lowest slot that its worker has yet to give, and waits only for subtrees that begin below that. The old rule, to ask only when all earlier slots were given, is a case of this one.
 
 **A wait in mid-slot must not serve the state,** since the forward pass has moved the buffers. But a newcomer that waits for that state may own a lower slot. So a worker that holds such a request is let through until its slot ends.
-That can overdraw by one slot's gradient. A machine that is short of room has its donor's run dropped first, so it should be rare. It was not measured.
+That can overdraw by one slot's gradient. A donor's run from an earlier view is dropped first, so it should be rare. It was not measured.
 
 ## What the first design had, and this has not
 

@@ -58,4 +58,4 @@ python benchmarks/large.py --systems sharded --machines 4 --millions 400 --mib 4
 
 ## What is left
 
-One arena for each machine, from which subtrees, sums, snapshots and new weights all come, would touch no fresh page and have one peak. It needs the agent to own the memory that workers write to, which is a redesign.
+One arena for each machine, from which subtrees, sums, snapshots and new weights all come, would touch no fresh page and have one peak. It needs the agent to own the memory that workers write to, and [has since been built](arena.md).
