@@ -142,6 +142,7 @@ Each file here records one design decision: the problem, the options with their 
 ## Sharded state
 
 - [Fresh pages set the large step's time](fresh-pages.md)
+- [One arena, and room piece by piece](arena.md)
 - [Rebuilding the large step](large-step.md)
 - [The large target on real machines](large-target.md)
 - [Where the pieces of sharded state lie](placement.md)
