@@ -23,9 +23,13 @@ def both_ways(address, others):
     return [link for other in others for link in [(address, other), (other, address)]]
 
 
-def a_promise_is_forgotten():
-    """B promises A a high term, is wiped, and recovers under a lower one. Then C promises A."""
+def a_promise_is_forgotten(*, keeps_id):
+    """B promises A a high term, is wiped, and recovers under a lower one. Then C promises A.
+
+    A backup from before its first write has the ledger's id, so that C sees no other ledger there.
+    """
     world, ledger, a, (b, c, d, e) = settled(5)
+    ledger_id = ledger.hosts[b].database_id
     prepares = []
     world.on_send = lambda _, __, message: isinstance(message, Prepare) and prepares.append(message)
     world.cut(both_ways(a.address, [c]), 2.019)
@@ -36,6 +40,8 @@ def a_promise_is_forgotten():
     a.pause(9)
     world.cut(both_ways(a.address, [b]), 9)
     ledger.crash(b, damage=True)
+    if keeps_id:
+        ledger.hosts[b].database_id = ledger_id
     ledger.start(b)
     world.run(2)
     assert ledger.hosts[b].head.voter and ledger.hosts[b].head.promised < 50
@@ -47,9 +53,10 @@ def a_promise_is_forgotten():
 
 
 def test_a_forgotten_promise_wins_no_term():
-    a_promise_is_forgotten()
+    a_promise_is_forgotten(keeps_id=False)
+    a_promise_is_forgotten(keeps_id=True)
     with plant(*LEDGER_BUGS["no confirm round"]), pytest.raises(Violation, match="51 was won"):
-        a_promise_is_forgotten()
+        a_promise_is_forgotten(keeps_id=True)
 
 
 def test_a_slow_disk_causes_no_election():
