@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from samestep.core.entries import Policy, StateSource
 from samestep.core.messages.workers import Donate, SlotClaim
+from samestep.protocol.leader.membership.cover import Cover
 from samestep.protocol.leader.membership.entrants import Entrants
 from samestep.protocol.member.following.supplier import Supplier
 
@@ -125,10 +126,11 @@ def test_nobody_is_taken_for_late_when_a_pool_that_had_become_small_grows(job, c
     for agent in job.agents()[2:]:
         agent.die()
     comes_to(job, 92)
-    with patch.object(Entrants, "_share", 0.4):  # So the entrants wait for the others.
+    # With so small a share, the entrants wait for the others.
+    with patch.object(Entrants, "_share", 0.4), patch.object(Cover, "may_relieve") as asked:
         step = max(ready_at(job, each) for each in add(job, 2)) + 1
         comes_to(job, step + 1)
-    assert len(computed[step]) == 4 and computed[step].total() == SLOTS
+    assert len(computed[step]) == 4 and not asked.called
 
 
 def test_an_entrant_has_fewer_slots_once_an_entry_has_held_a_step_up(job, computed):
