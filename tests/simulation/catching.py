@@ -52,6 +52,7 @@ _CAUGHT_BY_STORIES = {
     *("no confirm round", "a named checkpoint passes it by", "a pending checkpoint is pruned"),
     *("an unchecked proof", "a new worker needs no proof", "a shrink forgives the replay"),
     *("the newest agent's options", "a piece changes while it is saved"),
+    "an entrant supplies the step whose pass it missed",
     *("a new leader drops a change", "another set is heard"),
 }
 PLANTED = {

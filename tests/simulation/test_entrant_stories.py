@@ -11,14 +11,17 @@ from samestep.core.entries import Policy, StateSource
 from samestep.core.messages.workers import Donate, SlotClaim
 from samestep.protocol.leader.membership.cover import Cover
 from samestep.protocol.leader.membership.entrants import Entrants
+from samestep.protocol.member.following.fetcher import Fetcher
 from samestep.protocol.member.following.supplier import Supplier
 
 from .donors import CountingJob
+from .entrants import BUGS
 from .job import Job
+from .planted import plant
 from .test_follower_stories import slow_blocks
 from .test_notice_stories import add, comes_to, leave
 from .worker import Worker
-from .world import World
+from .world import Violation, World
 
 SLOTS = 24
 
@@ -151,6 +154,34 @@ def test_a_time_out_that_is_shorter_than_a_step_loses_no_survivors_work(job, com
     lost.pause(100)
     comes_to(job, step + 1)
     assert sum(computed[step][each] for each in survivors) == SLOTS
+
+
+def follow_the_step_of_an_entry(job):
+    [new], late = add(job, 1), job.agents()[1]
+    comes_to(job, step := ready_at(job, new) + 1)
+    assert job.world.run(1, lambda: new.member.context.attempt)
+    suppliers, worker = Fetcher._suppliers, late.local_workers[0]
+
+    def entrant_first(fetcher):
+        is_asked = new.machine.id not in fetcher._lacking[step]
+        return [new.machine] if is_asked else suppliers(fetcher)
+
+    late.pause(6)
+    with patch.object(Fetcher, "_suppliers", entrant_first):
+        comes_to(job, step + 1)
+        assert late.machine.id in new.member.context.directive.following
+        comes_to(job, step + 4)
+    assert worker.alive and worker.step >= step + 3
+
+
+def test_a_follower_gets_the_results_of_an_entrys_step_from_a_machine_that_ran_the_pass(job):
+    follow_the_step_of_an_entry(job)
+
+
+def test_the_referee_sees_an_entrant_supply_that_step(job):
+    bug = BUGS["an entrant supplies the step whose pass it missed"]
+    with plant(*bug), pytest.raises(Violation, match="missed its pass"):
+        follow_the_step_of_an_entry(job)
 
 
 def test_a_replay_takes_a_machine_in(job, computed):
