@@ -1,6 +1,7 @@
 """What a machine that goes within a step costs, in simulated time, with the default time-outs."""
 
 from collections import Counter
+from itertools import pairwise
 
 import pytest
 
@@ -18,9 +19,11 @@ def _plain():
         yield
 
 
-def pool(step_s=2.0):
+def pool(step_s=2.0, **options):
     sizes = {"coordinators": 1, "steps": 200, "slots": MACHINES * SLOTS}
-    job = balancing(World(0), [1] * MACHINES, Policy(MACHINES), compute_s=step_s / SLOTS, **sizes)
+    job = balancing(
+        World(0), [1] * MACHINES, Policy(MACHINES, **options), compute_s=step_s / SLOTS, **sizes
+    )
     assert job.world.run(20 * step_s, lambda: job.referee.history.cursor == STEP)
     return job
 
@@ -100,6 +103,15 @@ def test_needless_covers_grow_rare_while_heartbeats_are_held_up():
         job.agents()[turn % MACHINES].pause(2.5)
         job.world.run(8)
     assert 1 <= job.world.events["late machine covered"] <= 5
+
+
+def test_a_checkpoint_that_is_due_holds_no_step_up_for_a_hung_follower():
+    job = pool(checkpoint_every_s=30)
+    history = job.referee.history
+    job.agents()[5].local_workers[0].pause(100)
+    assert job.world.run(200, lambda: history.cursor == STEP + 40)
+    assert max(b.time - a.time for a, b in pairwise(history.recent_commits)) < 6
+    assert job.world.run(60, lambda: max(history.checkpoints) > STEP + 40)
 
 
 def test_earlier_losses_do_not_lengthen_the_wait_for_a_hung_worker():

@@ -6,6 +6,8 @@ later one, at both of which every machine with a state votes. Under churn that m
 Once it is overdue, the job therefore *pauses* before each of those steps. It drops the machines
 that are silent, as the time-out soon would, and recalls the other followers. The ranks then save or
 compare their state without computing, which is over too soon for many losses to spoil it.
+
+It does not pause for a follower that stands still. The checkpoint could come no sooner for that.
 """
 
 from samestep.protocol.leader.membership.cover import Cover
@@ -21,6 +23,8 @@ def clear_the_way(term: Term, cover: Cover, step: int, *, is_due: bool) -> bool:
     if not (is_due or schedule.needs_check(step)):
         return False
     if (put_off_s := schedule.put_off_s(term.port.date(), is_held=cover.owes_passes)) is None:
+        return False
+    if cover.has_stuck_follower:
         return False
     put_off_s += cover.lateness.usual_s  # By the next chance.
     least_s = _LEAST_TIMEOUTS * policy.machine_timeout_s

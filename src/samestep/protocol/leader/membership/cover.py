@@ -246,11 +246,16 @@ class Cover:
         is_owed = self.owes_passes or any(each and each.follower.has_metrics for each in heard)
         return self.following if is_owed else ()
 
+    @property
+    def has_stuck_follower(self) -> bool:
+        return self._laggards.has_stuck
+
     def has_held_up(self, date: float, *, due: bool) -> bool:
         """Whether a resize that is `due` has waited a deadline for owed passes."""
         is_put_off = due and (self.owes_passes or self._put_off_at)
         self._put_off_at = (self._put_off_at or date) if is_put_off else None
-        return date - (self._put_off_at or date) > self._roster.policy.deadline_s
+        is_overdue = date - (self._put_off_at or date) > self._roster.policy.deadline_s
+        return is_overdue and not self.has_stuck_follower
 
     def must_check(self, step: int) -> bool:
         """Whether all states are compared at this step, since a rank is new or back."""

@@ -24,11 +24,17 @@ class _Spell(NamedTuple):
 class Laggards:
     def __init__(self) -> None:
         self.awaited: dict[int, tuple[int, float]] = {}  # By agent id: until which step and time.
+        # Whether one has stood at the same step for a time-out. To wait for it would not speed it.
+        self.has_stuck = False
         self._spells: dict[int, _Spell] = {}
+        self._moved: dict[int, tuple[int, float]] = {}  # By agent id: to which step, and when.
 
     def review(self, followers: Mapping[int, int], step: int, now: float, timeout_s: float) -> None:
         """`followers` has the step that each one with a state is at, by its agent's id."""
         self.awaited = {x: end for x, end in self.awaited.items() if step < end[0] or now < end[1]}
+        still = {x: last for x, last in self._moved.items() if followers.get(x) == last[0]}
+        self._moved = {agent: (at, now) for agent, at in followers.items()} | still
+        self.has_stuck = any(now - since > timeout_s for _, since in still.values())
         before, self._spells = self._spells, {}
         for agent, at in followers.items():
             spell = before.get(agent, _Spell(now, at, step - at, 0))
