@@ -96,6 +96,22 @@ def test_a_pause_early_in_a_long_step_is_not_covered():
     ends_step(job)
 
 
+def test_a_silent_machine_is_covered_before_its_time_out_however_long_the_step():
+    job = pool(step_s=120)
+    job.world.run(5)
+    freeze(gone := job.agents()[3], 1000)
+    assert job.world.run(9.9, lambda: directive(job).following == (gone.machine.id,))
+
+
+def test_a_link_that_fails_after_all_have_voted_ends_the_view():
+    job = pool()
+    history, (first, second, *_) = job.referee.history, job.agents()
+    job.habits.names_at, first.disk.save = STEP + 1, lambda *_: None  # It waits for that save.
+    assert job.world.run(10, lambda: directive(job).save)
+    first.member.unreachable(second.machine, "the connection was closed")
+    assert job.world.run(3, lambda: "cannot reach" in history.view.reason)
+
+
 def test_needless_covers_grow_rare_while_heartbeats_are_held_up():
     """As on a full link, which delays what an agent sends and stops none of its work."""
     job = pool()

@@ -34,15 +34,18 @@ class CoverReview:
         self._idle_from: int | None = None  # See `all_idle`.
         self._blamed: dict[int, str] = {}  # Those that a peer cannot reach, with its words.
 
-    def excused(self, heartbeat: Heartbeat) -> Heartbeat:
-        """Takes a failed link out of it, unless the machine at the other end cannot be covered."""
+    def excused(self, heartbeat: Heartbeat, *, is_open: bool) -> Heartbeat:
+        """Takes a failed link out of it, unless the machine at the other end cannot be covered.
+
+        Nobody is once the step's outcome no longer `is_open`.
+        """
         cover, step = self._cover, self._term.directive.step
         if not heartbeat.is_cut_off:
             return heartbeat
         blamed = set(heartbeat.unreachable).difference(cover.following)
         is_at_work = heartbeat.machine.id in self._term.members
         is_at_work &= heartbeat.machine.id not in cover.following
-        if blamed and not (is_at_work and cover.may_relieve(blamed, step)):
+        if blamed and not (is_open and is_at_work and cover.may_relieve(blamed, step)):
             return heartbeat
         if not blamed <= self._blamed.keys():
             self._poll = None  # An earlier answer proves nothing.
@@ -95,11 +98,13 @@ class CoverReview:
             return None
         if self._poll is not None:
             answers, asked_s = self._since(self._poll.serial), now - self._poll.at
-            if len(answers) < len(agents) and asked_s < lateness.answer_s:
+            unheard = set(agents).difference(each.machine.id for each in answers)
+            if asked_s >= self._last_call_s and (relief := self._of_gone(unheard, suspects)):
+                return relief
+            if unheard and asked_s < lateness.answer_s:
                 return None
             late = lateness.late(agents, answers, step, overdue_s) if overdue_s else []
-            unheard = set(agents).difference(each.machine.id for each in answers)
-            if relief := self._of_gone(unheard, suspects) or self._of_late(late):
+            if relief := self._of_late(late):
                 return relief
             if fault := self._link_fault():
                 return fault
@@ -113,6 +118,11 @@ class CoverReview:
         self._term.tell_all(replace(self._term.directive, inquire=True))
         return self._term.directive.serial
 
+    @property
+    def _last_call_s(self) -> float:
+        """How long a suspect has to answer. However long steps are, the time-out is not."""
+        return min(self._cover.lateness.answer_s, self._term.roster.policy.heartbeat_s)
+
     def _silent(self, agents: list[int]) -> set[int]:
         """Until the others near the end of their own slots, they lose nothing by waiting."""
         term, lateness = self._term, self._cover.lateness
@@ -120,7 +130,7 @@ class CoverReview:
             return set()
         left_s = lateness.usual_s - (term.port.now() - self._opened_at)
         # But the time-out ends the view, which loses their work, so the poll must be over by then.
-        left_s = min(left_s, term.roster.policy.machine_timeout_s - 2 * lateness.answer_s)
+        left_s = min(left_s, term.roster.policy.machine_timeout_s - 2 * self._last_call_s)
         is_early = term.directive.action is Action.RUN and not term.directive.waves
         least_s = lateness.missed_heartbeats * term.roster.policy.heartbeat_s
         return self._quiet(agents, max(least_s, left_s) if is_early else least_s)

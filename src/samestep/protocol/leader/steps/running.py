@@ -123,7 +123,8 @@ class Running:
         vote = message if isinstance(message, Vote) else message.vote
         # A heartbeat of an older view may be a dead agent's, from before the program was changed.
         if isinstance(message, Heartbeat) and message.view == self._view.number:
-            self._monitor.hear(self._review.excused(message))
+            is_open = not (self._all_voted or self._tally.difference)
+            self._monitor.hear(self._review.excused(message, is_open=is_open))
             if message.misfit and message.machine.id in self._term.members:
                 self._misfit = self._misfit or message
             if message.failure and message.failure.cause is Cause.OTHER_RETRY:
