@@ -41,12 +41,14 @@ def train():
             sharded.contribute(part, "w63", np.ones(1, "f4"))
         sharded.update(step, update)
 
-    weights = {f"w{n}": np.arange(n, n + (2 << 20), dtype="f4") for n in range(64)}
+    weights = {f"w{n}": np.arange(2 << 20, dtype="f4") + 20 * n for n in range(64)}
     sharded = samestep.Sharded(weights, lambda _: {"count": np.zeros((), "i8")}, copies=2)
     data, state = samestep.Manifest.from_counts([1000]), {"w": weights, "s": sharded}
     with samestep.join(data, seed=5, global_batch=3, state=state, slots=3, steps=7) as job:
         for step, _ in job.steps(body):
             mark("ended", step.number, job.rank)
+            for values in weights.values() if step.number == 5 else ():
+                values += 1  # Or the new worker would have most blocks already.
             time.sleep(4 * (step.number == 5))  # Until the new view has begun.
             mark("passed", step.number + 1, job.rank)
 

@@ -23,7 +23,7 @@ parser.add_argument("--balance", action="store_true")
 parser.add_argument("--shifts", action="store_true")
 options = parser.parse_args()
 
-weights = {f"w{n}": np.arange(n, n + (2 << 20), dtype="f4") for n in range(options.tensors)}
+weights = {f"w{n}": np.arange(2 << 20, dtype="f4") + 20 * n for n in range(options.tensors)}
 trained = list(weights)[-options.trained :]
 done = [0]
 
@@ -74,6 +74,8 @@ passing("joining", 0, "any")
 with samestep.join(data, seed=5, global_batch=6, state=state, **settings) as job:
     for step, _ in job.steps(body):
         done[0] += 1
+        for name in weights.keys() - trained:  # Or a new worker would have these already.
+            weights[name] += 1
         passing("committed", step.number, job.rank)
 model = {name: hashlib.sha1(values).hexdigest() for name, values in weights.items()}
 Path(f"model-{job.rank}.json").write_text(json.dumps(model))

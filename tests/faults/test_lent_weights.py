@@ -35,7 +35,7 @@ class Lending(Sharded):
         self.script = Path(__file__).with_name("lending_program.py")
 
     def require_model(self):
-        expected = weights_at(STEPS, *(self.program.get(x, 5) for x in ("tensors", "trained")))
+        expected = weights_at(STEPS, self.program.get("tensors", 5))
         assert self.result().model == {k: hashlib.sha1(x).hexdigest() for k, x in expected.items()}
         assert self.went_back_to() == []
 
@@ -74,9 +74,8 @@ class Lending(Sharded):
         waiting.release()
 
 
-def weights_at(step, tensors=5, trained=5):
-    firsts = (n + step * (n >= tensors - trained) for n in range(tensors))
-    return {f"w{n}": np.arange(x, x + (2 << 20), dtype="f4") for n, x in enumerate(firsts)}
+def weights_at(step, tensors=5):
+    return {f"w{n}": np.arange(2 << 20, dtype="f4") + (20 * n + step) for n in range(tensors)}
 
 
 def peak_mib(pid):
