@@ -141,10 +141,12 @@ Each file here records one design decision: the problem, the options with their 
 
 ## Sharded state
 
+- [A machine decodes each difference once](decoding-once.md)
 - [Fresh pages set the large step's time](fresh-pages.md)
 - [One arena, and room piece by piece](arena.md)
 - [Rebuilding the large step](large-step.md)
 - [The large target on real machines](large-target.md)
+- [A sharded job lends its weights, and takes no snapshot](lent-weights.md)
 - [Where the pieces of sharded state lie](placement.md)
 - [What a sharded job's machine really holds](sharded-memory.md)
 - [A sharded step: the update comes before the commit](sharded-step.md)

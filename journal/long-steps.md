@@ -26,7 +26,9 @@ These were found by reading the code for a bad hour, and the real run did not me
 
 **Our wrong guess** was that the donors missed the deadline. They wait for room, and so are never blamed. The logs show all 15 computing from the 50th second on.
 
-## What a resting donor gains
+## What a resting donor gained
+
+Donors now [lend their weights](lent-weights.md), and none rests.
 
 `experiments/long_steps.py` runs the large target's program with 20 million parameters, on links of 200 Mbit/s and six cores of a busy host. A usual step takes about 9 s, and a copy
 of the weights 1.6 s. At the target that copy is a far larger part of a step. The versions ran in turn.
@@ -47,7 +49,7 @@ The old version missed no deadline in the runs whose faults we listed, so only t
 | A deadline of a few usual steps | A hung rank would cost minutes, and the first step has no measure |
 | Progress as the rule for all jobs | An unsharded retry keeps every rank's work, so there is little to gain |
 | A donor always rests | With few machines or slots that costs more than the copy. It rests only if it is short of room, and four others have the state |
-| A snapshot that maps the agent's own weights | It is still the better design, and was not built |
+| A snapshot that maps the agent's own weights | It was not built. [Loans](lent-weights.md) have since taken the place of snapshots |
 | Go on with the step until any notice runs out | With 30 s of notice and a step of 80 s, that saves 65 s three times in eight, and wastes 30 s otherwise |
 
 ## The checkpoint's interval
