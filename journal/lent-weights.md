@@ -31,9 +31,10 @@ So it dropped its gradients first, computed nothing until every machine had the 
 | A whole checkpoint does, MiB | 503 to 512 | 537 to 560 |
 
 **So a save still delays its step.** It names the blocks, and as before it digests the whole state first, to show that the step function leaves that unchanged.
-And where memory is ample it takes as much as before, and a little more. It is then one batch, so that no vote waits for a disk. Batches were tested for their bytes, and their peak was not measured. Nothing was timed at full size.
+And where memory is ample it takes as much as before, and a little more. It is then one batch, so that no vote waits for a disk.
+In one run each with `SAMESTEP_MEMORY_MIB=1700`, a whole checkpoint went in batches, and raised the peak by at most 34 MiB, for 511. Nothing was timed at full size.
 
-A job with torch and a `BatchNorm1d` wrote checkpoints with the same four digests as under 0.6.0. Resumed from that release's, on three machines for two, it ended with the digest of an unbroken run.
+A job with torch and a `BatchNorm1d` wrote checkpoints with the same four digests as under 0.6.0, with ample memory and with 170 MiB. Resumed from that release's, on three machines for two, it ended with the digest of an unbroken run.
 
 ## Options that lost
 
