@@ -63,6 +63,8 @@ class CountingWorker(Worker):
         match message:
             case Admit() if data is not None:
                 self._restore(message.rank, data.tobytes())
+                is_bare = message.past.common and message.step and not self.count
+                require(not is_bare, f"rank {message.rank} was given no count, and costs a replay")
             case Donate():
                 self._asked = message
             case Committed():

@@ -16,6 +16,7 @@ agents that belong to the open run, and have found its token.
 """
 
 from itertools import accumulate
+from math import inf
 
 from samestep.core.entries import (
     Break,
@@ -75,6 +76,7 @@ class Referee:
         self._applied = {}
         self._began = {}  # The last step whose body each worker has begun.
         self._finishers = set()
+        self._reached = 0  # The last committed step that all had come to when the job went back.
         self._finished_at = None  # A paused worker may hear of it while the others replay.
 
     @property
@@ -97,6 +99,8 @@ class Referee:
             case View():
                 self._require_enrolled(entry)
                 self.passes.viewed(entry)
+                if history.view and entry.source is not StateSource.LIVE:
+                    self._reached = max(self._reached, min(self._slowest()[0], history.cursor - 1))
                 self._world.events[f"View from {entry.source.name}"] += 1
                 self._world.events["lone survivor ahead"] += bool(entry.ahead)
                 self._world.events["slow machine swapped"] += "stayed slow" in entry.reason
@@ -310,18 +314,25 @@ class Referee:
             require(_same(value, first.setdefault(key, value)), f"step {step}: wrong {key!r}")
 
     def _require_no_pass_owed(self, step):
-        """A resume from this checkpoint must not skip a pass that a follower has yet to run."""
-        view = self.history.view
+        """A resume from this checkpoint must not skip a pass that a follower has yet to run.
+
+        Its files may be finished only after the job has gone back.
+        """
+        reached, who = self._slowest()
+        require(max(reached, self._reached) >= step, f"checkpoint {step} passed {who} by")
+
+    def _slowest(self):
+        """The step up to which all of the view have run their passes, and who has run no more."""
+        view, found = self.history.view, [(inf, "")]
         for agent in self._job.agents():
             context = agent.member.context
             if context.view == view:
-                owing = [x for x in context.local_workers.all if x.backlog and x.step < step]
-                require(not owing, f"checkpoint {step} passed a worker of {agent.address} by")
+                owing = (x.step for x in context.local_workers.all if x.backlog)
+                found += ((step, f"a worker of {agent.address}") for step in owing)
             if context.view == view and context.place is not None and self._covers(view):
                 held = context.local_workers.holds
-                require(
-                    held is None or held >= step, f"checkpoint {step} passed {agent.address} by"
-                )
+                found += [(held, agent.address)] * (held is not None)
+        return min(found)
 
     def _require_comparison(self, commit):
         """A worker that has followed contributes only to a step at which states are compared."""

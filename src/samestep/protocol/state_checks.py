@@ -34,7 +34,8 @@ class StateChecks:
         self.keepers: dict[str, Keepers] = {}  # As of the last check.
         self.foreseen: dict[str, range] = {}  # The ranks that may be keepers before the next.
         self.common, self.common_at = Common(), 0  # What ranks last had alike, and at which step.
-        self.newest, self._new_from = Common(), 0  # The same of new steps, and the first of them.
+        self.newest = Common()  # The same of new steps,
+        self._new_from = 0  # and the first of those in this view.
         self.has_copies = False  # Whether a view has relied on that since all ranks last voted.
         self.unsaved: list[str] = []  # They lack the rest, as they lacked all up to version 0.4.
         self.bare = 0  # The last step at which a search had yet to find any of that,
@@ -69,10 +70,13 @@ class StateChecks:
         self.foreseen = {x: range(y.start, min(y.stop, new)) for x, y in self.foreseen.items()}
 
     def note_view(self, before: View | None, after: View, cursor: int) -> None:
-        """Restored ranks are not known to have anything alike until they have voted."""
+        """Restored ranks are not known to have anything alike until they have voted.
+
+        A committed step's checkpoint may yet be recorded, but says nothing of this view's workers.
+        """
+        self._new_from = cursor
         if before is None or after.source is not StateSource.LIVE or after.world_size < 2:
             self.common, self.common_at, self.has_copies = Common(), after.start, False
-            self._new_from = cursor
         elif self.common.names and (after.restores or after.machines != before.machines):
             self.has_copies = True
 

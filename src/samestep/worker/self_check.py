@@ -171,10 +171,9 @@ class SelfCheck:
         """
         if (carried := self._carried) is None:
             return b""
-        is_read = carried.is_read(compares_all=True)
         if request.common:
             return self._donor.give(request.common)
-        if is_read:
+        if carried.is_read(compares_all=True):
             return None
         told = {name for name, step in self._voted.items() if step <= request.checked_at}
         return b"" if told >= carried.kept.keys() else None

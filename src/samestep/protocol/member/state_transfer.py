@@ -202,11 +202,9 @@ class StateTransfer:
                 donor.set_run(None)
                 self._port.workers.send(donor.local_rank, DropRun())
             donor.begin_donation(self._step)
-            is_copied = self._offers or any(worker.step is None for worker in workers)
-            is_copied |= self._me.id in self._directive.donors.values()
-            past = self._directive.past  # A checkpoint gathers each rank's own carried data.
+            past = self._directive.past  # Also for a checkpoint, since a fault may come meanwhile.
             may_lend = self._directive.action is not Action.FINISH  # It would then run on.
-            order = Donate(self._step, past.common * is_copied, past.compared, may_lend)
+            order = Donate(self._step, past.common, past.compared, may_lend)
             self._port.workers.send(donor.local_rank, order)
         elif self._downloads:
             self._download()
