@@ -131,12 +131,13 @@ def test_nor_for_a_log_of_the_step_function_though_the_ranks_agree_in_it(shell):
 
 @pytest.mark.parametrize(("pass_s", "is_cheap"), [(1.5, True), (0, False)])
 def test_a_long_list_is_digested_only_if_that_does_not_slow_the_job(shell, pass_s, is_cheap):
+    """No search is near step 73. On a busy host, a step with one is long enough for the digest."""
     loop = (
-        f"rows += [n / 7] * 100_000 * (n == 0)\n{dies(1, 21)}\ntime.sleep({pass_s} * (18 < n < 22))"
+        f"rows += [n / 7] * 100_000 * (n == 0)\n{dies(1, 73)}\ntime.sleep({pass_s} * (70 < n < 74))"
     )
     after = "print(len(rows), sum(rows))"
-    write(shell, before=HELPERS % 0, loop=EQUAL + loop, after=after, steps=24)
-    assert f"[rank 1] 100024 {float(sum(range(24)))}" in run(shell, workers=3).out
+    write(shell, before=HELPERS % 0, loop=EQUAL + loop, after=after, steps=76)
+    assert f"[rank 1] 100076 {float(sum(range(76)))}" in run(shell, *SELDOM, workers=3).out
     assert (replayed(shell) == 0) == is_cheap
 
 
