@@ -47,6 +47,7 @@ So a stuck connection survives one view at most, and those that the routes no lo
 
 A worker goes on with its run if it keeps its slots, and dealings see to that within a view. Two things still moved them. A new leader did not know in which order machines had been covered,
 and any roll call dropped the lost followers, which shifts every place. Now the first 32 machines tell a new leader their last directive, and a lost follower stays listed until the step has passed (`recovery/begun_step.py`).
+A follower that is new in that view once made all the others begin again, to hash slot 0 and compare states for it. It now waits for the next step, as it would have with no view.
 The design had that roll call end in a dealing. It ends in a view of the same machines, which keeps the same work and needs no second way to begin a term.
 
 In the simulator, 8 of 32 machines fell silent with the leader, within a step of 2 s that had 256 slots. These are four seeds, and the election's time is left out:

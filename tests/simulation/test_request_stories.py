@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from samestep.core.entries import Policy
 from samestep.core.errors import NOTICE_S, Exit
 from samestep.core.messages.agents import Action
+from samestep.protocol.leader.recovery.change import Change
 
 from .job import Job
 from .world import World
@@ -87,7 +88,12 @@ def test_an_agent_that_was_replaced_before_its_signal_was_heard_just_leaves():
     assert job.referee.history.last_halt is None and goes_on(job)
 
 
-def test_a_resize_does_not_dismiss_machines_that_are_silent_and_still_wanted():
+@pytest.mark.parametrize("calls_roll", [False, True])
+def test_a_resize_does_not_dismiss_machines_that_are_silent_and_still_wanted(
+    calls_roll, monkeypatch
+):
+    if calls_roll:
+        monkeypatch.setattr(Change, "_is_calm", False)
     job = job_at_step_three(4, agents=4, min_machines=2)
     job.start_agents = lambda *_: None
     history, leader = job.referee.history, leader_of(job).leader
@@ -95,8 +101,9 @@ def test_a_resize_does_not_dismiss_machines_that_are_silent_and_still_wanted():
     assert job.world.run(10, lambda: leader.term.directive.action is Action.WAIT)
     for agent in members(job)[1:3]:
         agent.pause(3)
-    assert job.world.run(3, lambda: len(history.view.machines) == 2)
+    assert job.world.run(3, lambda: len(history.view.machines) == (2 if calls_roll else 3))
     assert job.world.run(20, lambda: len(history.view.machines) == 3)
+    assert goes_on(job) and len(history.view.machines) == 3
 
 
 def test_a_job_that_has_shrunk_under_balance_recovers_at_that_size():

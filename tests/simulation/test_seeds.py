@@ -136,6 +136,7 @@ def test_every_promise_holds(scenario, first):
     ("scenario", "seed"),
     [
         ("job", 32107625),
+        ("followers", 8005),
         ("job", 17571359),
         ("links", 2081),
         ("pairs", 249),

@@ -50,6 +50,7 @@ class Changes:
         is_plain = self._cover.is_on(step) and not (self._cover.owes_passes or term.stop_requested)
         if schedule.pauses_at == step and is_new and is_plain:
             self.parting = self.parting or _PAUSE
+            self._cover.await_no_silence()
         else:  # The step is to begin, and a later view must not drop its work.
             schedule.pauses_at = None
 

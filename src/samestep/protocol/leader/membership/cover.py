@@ -176,6 +176,10 @@ class Cover:
         """Every rank waits. Some slots may contribute a key only after the loop over the parts."""
         self._lingers_from, self._rest_steps = step + self._rest_steps, 4 * self._rest_steps
 
+    def await_no_silence(self) -> None:
+        """A machine that this step has recalled may be relieved like any other."""
+        self._returning = set()
+
     def end_recall(self) -> None:
         """Another machine is to follow, so the step cannot do what it recalled the others for."""
         self._recalls_at = None

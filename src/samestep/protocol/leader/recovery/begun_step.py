@@ -30,6 +30,7 @@ def keeps_machines(term: Term, cover: Cover, chosen: Sequence[Machine]) -> bool:
         return False
     is_awaited = cover.recalls(step) or any(each.activity.exempt for each in term.member_heartbeats)
     are_covered = all(each.id in last.following and term.roster.lost(each) for each in gone)
+    are_covered &= term.history.runs.is_confirmed  # Or each machine must first find a token.
     return are_covered and not (is_awaited or term.stop_requested)
 
 

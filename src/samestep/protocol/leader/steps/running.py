@@ -389,6 +389,8 @@ class Running:
         self._nears_stop = term.stop_requested or step + 1 == until
         self._last_tally, self._opened_at = self._tally, term.port.now()
         self._marks = not self._view.shards and survivor.has_unmarked(term, self._cover.following)
+        if self._dealt is not None and self._dealt.step == step:
+            self._marks &= self._dealt.check
         self._counts = entering.counts(term, self._cover, self._view, step)
         if self._cover.entrants.shares:
             slots = recorded.slots if (recorded := term.recorded(step)) else term.history.slots
@@ -414,6 +416,8 @@ class Running:
         # A witness that has not begun the step can hash slot 0 alone, which makes the proof short.
         is_short = not term.balances and self._witness == 0 and term.unbegun == step
         self._hashes, term.unbegun = is_short or bool(self._unproven_followers()), None
+        if last and keeps_work:  # A new follower can wait a step, and the others keep their runs.
+            self._hashes = last.hashes
         return self._directive_for(step)
 
     def _save_for_self_test(self, step: int) -> None:
