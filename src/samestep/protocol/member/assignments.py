@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from samestep.core.entries import Start
 from samestep.core.messages.agents import Action, Directive, Trust
-from samestep.core.messages.audits import Duty
+from samestep.core.messages.audits import Duty, Report
 from samestep.core.messages.workers import Assignment, GiveDigests, Go, SlotClaim, Slots
 from samestep.core.order.steps import slots_at
 from samestep.core.reduce.tree import Span, Spans, cut, size, without
@@ -277,7 +277,8 @@ def _has_records(directive: Directive, layout: MachineLayout, start: Start | Non
 def _may_be_added_to(run: WorkerRun) -> bool:
     if run.done is None or run.leaves_given or run.keeps_all:
         return False
-    return not (run.done.findings.work or run.done.report)
+    report = run.done.report or Report()
+    return not (run.done.findings.work or report.opinions or report.is_flagged or report.errors)
 
 
 def _serves(old: Assignment, new: Assignment) -> bool:
