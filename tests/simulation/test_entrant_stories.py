@@ -11,6 +11,7 @@ from samestep.core.entries import Policy, StateSource
 from samestep.core.messages.workers import Donate, SlotClaim
 from samestep.protocol.leader.membership.cover import Cover
 from samestep.protocol.leader.membership.entrants import Entrants
+from samestep.protocol.leader.steps import running
 from samestep.protocol.member.following.fetcher import Fetcher
 from samestep.protocol.member.following.supplier import Supplier
 
@@ -154,6 +155,20 @@ def test_a_time_out_that_is_shorter_than_a_step_loses_no_survivors_work(job, com
     lost.pause(100)
     comes_to(job, step + 1)
     assert sum(computed[step][each] for each in survivors) == SLOTS
+
+
+def test_an_entrant_keeps_its_slots_across_a_pause_for_a_checkpoint(job, computed):
+    def pause(term, _cover, step, **_):
+        term.checkpoint_schedule.pauses_at = step
+        return True
+
+    new = job.agents()[2]
+    new.local_workers[0].crash()
+    step = ready_at(job, new) + 1
+    with patch.object(running, "clear_the_way", pause):
+        comes_to(job, step + 2)
+    assert sum("overdue" in each.reason for each in job.referee.history.recent_views) >= 2
+    assert computed[step][new] > 2 < computed[step + 1][new]
 
 
 def follow_the_step_of_an_entry(job):

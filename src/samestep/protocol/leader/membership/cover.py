@@ -45,6 +45,7 @@ KEPT_BYTES, LEAST_KEPT_STEPS, MOST_KEPT_STEPS = 1 << 30, 4, 10_000
 _CATCH_UP_S = 0.05  # A follower that is no further behind, or by one step, has caught up.
 _SOON_STEPS = 2  # A late machine that goes on within this many steps was hardly worth covering.
 _SILENT_HEARTBEATS = 3
+_UNTESTED = frozenset((Trust.COMPUTE_UNTESTED, Trust.UPDATE_UNTESTED))
 _LINGER_S = 0.02  # A shorter step costs little to compute again, and would feel the extra message.
 
 
@@ -105,7 +106,7 @@ class Cover:
         elif self.is_on(step) and self.recalls(step):
             self._relieve(sorted(self._stateless))
         elif self.is_on(step):
-            working = self._entering(view.behind) | self._level(step, stay) if is_new else set()
+            working = self._level(step, stay) | self._entering(view.behind if is_new else ())
             working |= self._returning if view.committed else set()
             late = view.behind, stay, self._short_of_workers()
             self._relieve([each for each in chain(*late) if each not in working])
@@ -375,10 +376,10 @@ class Cover:
         return joining if self.entrants.is_quick and self.may_lose(joining) else set()
 
     def _level(self, step: int, stay: Collection[int]) -> set[int]:
-        """The last step's entrants. They are behind only since they are not trusted yet."""
+        """The contributors that are behind only since they are not trusted yet."""
         heard = map(self._roster.heartbeats.get, set(self._view.behind).difference(stay))
-        proven = (x for x in heard if x and set(x.trust) == {Trust.UPDATE_UNTESTED})
-        return {each.machine.id for each in proven if each.step == step}
+        new = (x for x in heard if x and x.trust and _UNTESTED.issuperset(x.trust))
+        return {each.machine.id for each in new if each.step == step}
 
     def _name_entrants(self, *, is_new: bool) -> None:
         """Whatever has made a machine with no state a contributor, a donor copies it at once."""
