@@ -86,5 +86,5 @@ On real processes six of seven departures now cost a roll call, and no simulated
 ## Tests
 
 `test_change_stories.py` has a voter that hears nothing, and a leader that dies after each of a change's messages in turn, sharded and not. `test_burst_stories.py` has the burst.
-The scenario `changes` resizes jobs of five kinds again and again, and strikes as each change begins. It catches three planted bugs.
+The scenario `changes` resizes jobs of five kinds again and again, and strikes as each change begins. It catches two planted bugs, and stories catch two more.
 Forgetting all trouble at a change was planted too, and a short search found no seed that catches it, probably since other checks also see a lost pass or keeper. A story checks it.

@@ -18,7 +18,7 @@ from samestep.protocol.suspect_record import SuspectRecord
 from samestep.storage import pool_sets
 from samestep.storage.archive import Archive
 
-from . import audits, dealings, donors, entrants, keepers, planted, seats, stages, wrappers
+from . import audits, changes, dealings, donors, entrants, keepers, planted, seats, stages, wrappers
 from .runner import run_seed
 from .world import Violation
 
@@ -64,6 +64,7 @@ PLANTED = {
         ("followers", planted.FOLLOWER_BUGS),
         ("entrants", entrants.BUGS),
         ("dealings", dealings.BUGS),
+        ("changes", changes.BUGS),
         ("alone", planted.ALONE_BUGS),
         ("metrics", planted.METRICS_BUGS),
         ("survivors", planted.SURVIVOR_BUGS),

@@ -18,7 +18,6 @@ from .departures import give_notice
 from .world import require
 
 BUGS = {
-    "a machine without a vote counts as level": (Change._call, "*waiting.following, ", ""),
     "a leaver is not asked": (Change._call, wrappers.asks_no_leaver),
     "an unproven voter is not asked": (change._is_settled, wrappers.gives(True)),
 }

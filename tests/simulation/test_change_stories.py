@@ -87,6 +87,23 @@ def test_that_story_fails_if_a_late_voter_forgets_its_vote():
         wakes_late(pool(), CAUSES["notice"])
 
 
+def follower_keeps_its_worker():
+    job = pool()
+    history, worker = job.referee.history, at_place(job, 4).local_workers[0]
+    worker.pause(8)
+    comes_to(job, history.cursor + 2)
+    leave(job, at_place(job, 3), 3)
+    assert job.world.run(5, lambda: history.view.committed)
+    job.world.run(10)
+    return worker.alive and worker.step >= history.cursor - 1
+
+
+def test_a_follower_is_not_taken_to_have_voted():
+    assert follower_keeps_its_worker()
+    with plant(Change._call, "*waiting.following, ", ""):
+        assert not follower_keeps_its_worker()
+
+
 def test_a_lost_follower_is_dropped_in_a_change():
     job = pool()
     history = job.referee.history

@@ -48,6 +48,8 @@ MUST_HAPPEN = {
         *("slots added by a worker that lingered", "proof by a follower"),
     },
     "entrants": {"vote of an entrant", "vote without a pass, beside a follower"},
+    "changes": {"change", "sharded change", "fault in a change"},
+    "pauses": {"pause"},
     "dealings": {
         *("late machine covered", "follower taken back", "slots added by a worker that lingered"),
         "slots added after the body had returned",
@@ -102,6 +104,8 @@ _QUICKLY_FOUND = {
             ("followers", 0, 900),
             ("entrants", 0, 450),
             ("dealings", 0, 600),
+            ("changes", 0, 600),
+            ("pauses", 0, 300),
             ("alone", 0, 450),
             ("pairs", 0, 450),
             ("metrics", 0, 300),
