@@ -67,6 +67,7 @@ The program's pass between two steps no longer finds the gradients' memory free.
 
 - Room that came late, since the arena had to grow, reached the *successor* of the worker that had asked. The simulator found it.
 - The courier's waits for room were first taken off the worker's time, though it computed meanwhile. A machine with a slow link would have seemed fast to `balance`. Now only the time that the slot's own thread waits counts.
+- The agent trimmed its heap every three seconds, and took those pages again. But with no trim, its private memory can stay at a burst's height: two machines reached 275 MiB, for about 75 in a plain step. Now it trims only 64 MiB above its least (`agent/heap.py`).
 - The first check that a worker makes no shared file passed without the change. Its differences were so small that they went through the socket.
 
 ## What is left

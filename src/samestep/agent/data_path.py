@@ -18,19 +18,20 @@ from weakref import WeakKeyDictionary
 import numpy as np
 
 from samestep.agent import _data_path
+from samestep.agent.heap import Heap
 from samestep.agent.stripes import THREADS, Stripes
 from samestep.agent.tables import Tables, make_tables
 from samestep.core.entries import Machine
 from samestep.core.reduce.tree import Spans
 from samestep.protocol.member.plans import Parts, Plan
 from samestep.system.cores import CORES, confine
-from samestep.system.linux import trim_heap
 from samestep.transport.arena import Arena
 from samestep.transport.memory import Bytes, Pool
 
 # How many threads add chunks. Sixteen are enough to use up the memory's bandwidth. On a large
 # machine, each is confined to cores of its own.
 _ADDERS = min(len(CORES), max(len(CORES) // 2, 8), 16)
+_TEND_EVERY_S = 1.0
 # The room for chunks that come before their reduction has begun here. They add up to about one
 # worker's contributions, so a job that fits in memory does not fill it.
 _EARLY_BYTES = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") // 4
@@ -82,7 +83,7 @@ class ThreadedDataPath:
         self.delays, self.link_rate = self.stripes.delays, self.stripes.link_rate
         self._tables: WeakKeyDictionary[Plan, tuple[Spans, Tables]] = WeakKeyDictionary()
         self._adders = self._moves = self._dealing = 0
-        self._has_sent = False
+        self._has_sent, self._heap, self._tended_at = False, Heap(), 0.0
         self._publishes_in: tuple[int, int] | None = None  # The last attempt with new weights.
         loop.add_reader(bell, self._read_news)
 
@@ -101,7 +102,6 @@ class ThreadedDataPath:
         if dealing != self._dealing:  # A new worker's copy of the state may need the room.
             self._dealing = dealing
             self._loop.run_in_executor(None, self._pool.trim)
-            self._loop.run_in_executor(None, trim_heap)
         _data_path.move_to(self._engine, dealing, step)
         if self._has_sent:  # The workers hear of the commit first.
             self._has_sent = False
@@ -124,6 +124,9 @@ class ThreadedDataPath:
             self.stripes.end_phase()  # Gradients go to one owner after another, and these to all.
         begin = partial(self._begin, running, attempt, plan, own)
         if plan.spec.piece is not None:
+            if self.now() > self._tended_at + _TEND_EVERY_S:
+                self._tended_at = self.now()
+                self._loop.run_in_executor(None, self._heap.tend)
             self.arena.order([size], lambda taken: begin(taken[0]))
         elif self._pool.has(size):
             begin(self._pool.allocate(size))
