@@ -84,6 +84,7 @@ Each file here records one design decision: the problem, the options with their 
 - [What a survivor's replay costs, and one way to catch up](catching-up.md)
 - [A bad hour on one host](churn.md)
 - [How a machine enters a sharded job](entering.md)
+- [Entrants: a ready newcomer has slots in the next step](entrants.md)
 - [Going on without one machine](followers.md)
 - [Leaving with notice](leaving-with-notice.md)
 - [Comparing a lone survivor](lone-survivor.md)
