@@ -98,6 +98,7 @@ Each file here records one design decision: the problem, the options with their 
 - [A run without faults restarts nothing, and one exact way to recover](recover-origin.md)
 - [A refused resume changes nothing](refused-resume.md)
 - [Roles, dealings and changes: a lost machine should cost only its own work](roles-and-dealings.md)
+- [Dealing again within a step](dealing-again.md)
 - [Changing the machines without a roll call](changes.md)
 - [A checkpoint that churn has made overdue](overdue-checkpoints.md)
 - [Slots that move, and zones that nobody named](slots-and-zones.md)

@@ -1,15 +1,15 @@
 # Roles, dealings and changes: a lost machine should cost only its own work
 
-**Status: designed, and partly built. None of the source is on main.** [`experiments/roles.patch`](experiments/roles.patch) has the roles and two
-of the squares. Dealings and changes exist only here and in [a model](experiments/dealing_model.py). No gain in steps an hour has been measured.
+**Status: built for an unsharded job, and measured on one host only.** This is the design. [Dealing again](dealing-again.md), [changes](changes.md), [entrants](entrants.md) and [overdue checkpoints](overdue-checkpoints.md) say what was built and what it gained.
+A sharded job's sums still end with their attempt. [The last section](#what-is-not-built) lists what is missing.
 
 ## The problem
 
 A pool of 128 real machines made 800 steps an hour. With a departure every 20 s it made 562, and with one every 5 s, 135 and no checkpoint.
 The aims are 85% and 60% of the calm rate there, and 80% of a fixed pool in `benchmarks/churn.py`.
 
-Every change is a new view, which calls the roll, closes all links, sends the whole list of machines and deals all slots again. That is
-because a view does three jobs, and is the only fence against a late frame. Only the first needs a roll call.
+Every change was a new view, which called the roll, closed all links, sent the whole list of machines and dealt all slots again. That was
+because a view did three jobs, and was the only fence against a late frame. Only the first needs a roll call.
 
 | The job | Who does it from now on | In the ledger | Roll call |
 | --- | --- | --- | --- |
@@ -20,7 +20,7 @@ because a view does three jobs, and is the only fence against a late frame. Only
 ## Roles
 
 Each member has one `Role` (`core/roles.py`), which the leader moves by the table `ROLES` (`leader/membership/roles.py`). A move that the table lacks raises.
-Rows marked + are to be added. The others are built.
+Rows marked + were designed, and are not built.
 
 | Role | Means | Moves |
 | --- | --- | --- |
@@ -45,7 +45,7 @@ still starting, and does not change what that machine is. So `Roles.covered` lis
 | --- | --- | --- |
 | `Cover._stateless`, `_joined` | `STARTING` and `READY`. `Cover.held_back` has gone too | Yes |
 | `Directive.held_back` | `Directive.entering`, the roles of those that are held back | Yes |
-| `Directive.following` | `Dealing.covered` | It is now `Roles.covered` on the leader |
+| `Directive.following` | Stays, beside `Directive.waves` | It is `Roles.covered` on the leader |
 | `View.behind`, `needy` | They stay stored. `roles_in` reads them as roles, and nothing else should | `counts`, `is_due` and `should_move` read roles. The member, `Cover.enter_view` and others still read the fields |
 | `Directive.witness` | Stays, for a job without `balance` and a step that needs all. It names a worker | |
 | `View.ahead`, `survivor`, `tested_rank`, `stands_for`, `Directive.restart` | They stay. Each describes a recovery or one worker, and only a roll call sets it | |
@@ -57,60 +57,29 @@ still starting, and does not change what that machine is. So `Roles.covered` lis
 So roles replace nine of the 20, and not all. Three are gone so far.
 
 **Stored views** keep every field and meaning, and no role is stored. `behind` reads as `UNHEARD` (`STARTING` if sharded), `needy` as `LOADING`, a seat of the placement as `HOLDING`,
-and the rest as `VOTING`. A view of step 0 has no placement, so its machines are seated at their first vote. An old ledger has no `Change`, and its commits' `dealing` is 0, which matches no vote.
+and the rest as `VOTING`. A view of step 0 has no placement, so its machines are seated at their first vote. An old ledger's commits have a `dealing` of 0, which matches no vote.
 
 ## Dealings
 
-```python
-class Dealing(Record, frozen=True):  # Directive.dealing. It replaces `following`.
-    number: int  # term << 32 | count
-    relieved: tuple[tuple[int, ...], ...]  # Waves of agents without slots, in order.
-    covered: tuple[int, ...]  # Those of them that also have no vote, and own nothing.
-```
+`Directive.dealing` is `term << 32 | count`. The count rises at each view, each change and each cover within a step. The number takes the place of `view` in `Chunk`, `Started`, `Packed`, `SubtreeOffer`, `SubtreeWanted`,
+`Withholding`, `BlobOffer`, `Vote`, `ResultList` and `ListAgain`, and in the data threads. So an attempt is (dealing, step): an older frame is dropped, and a newer one waits.
+`Commit.dealing` records the number, and `Directive.committed` repeats that of the step before.
 
-The count rises at each view, each change and each new deal within a step. The number takes the place of `view` in `Chunk`, `Started`, `Packed`, `SubtreeOffer`, `SubtreeWanted`,
-`Withholding`, `BlobOffer`, `Vote`, `ResultList` and `ListAgain`. So an attempt is (dealing, step), and is ordered as (view, step) is today: an older frame is dropped, and a newer one waits.
-The data threads' `view` has 64 bits, and can carry it. `Commit.dealing` records the number, and `Directive.committed` repeats that of the step before.
+`Directive.waves` has the followers that left within the step, in order. The other followers' slots are dealt first, and each wave then deals only the slots that its own machines have.
+`counts`, `loads` and the schedule stay fixed within a step. An **ordinary sum** begins anew at each dealing, from the contributions that agents keep, so only traffic is repeated.
 
-The first wave is dealt by today's `shared_slots`. Each later one deals only the slots that its own machines have. `counts`, `loads` and the schedule stay fixed within a step.
-A machine that is recalled within a step votes with no slot. A new leader goes on from the newest dealing in the heartbeats. If it cannot, that costs work and no bit.
-
-| A machine is | The leader | Cost |
-| --- | --- | --- |
-| Silent for two heartbeats, late, hung, or has a short notice | Relieves and covers it | Its slots |
-| The same, but `HOLDING` | Relieves it. It keeps its vote and pieces until the time-out | Its slots |
-| `HOLDING`, and silent for the time-out | Covers it. Each of its pieces' next holder owns that piece | The slots that were sent to it |
-
-An **ordinary sum** begins anew at each dealing, from the contributions that agents keep, so only traffic is repeated. Workers *linger* as today, and add the new slots to their runs.
+**The rest of this section is not built.** A slow machine that is `HOLDING` would lose its slots, and keep its vote and pieces. Once it is silent for the time-out, each of its pieces' next holder would own that piece.
 
 A **piece's partial sum** is named (step, piece, span), and what an owner has taken outlives the dealing. At each dealing a sender offers all its blocks again, also those that it has freed.
 The owner alone knows what is missing. A freed block that it wants is computed again. All is dropped at a void, and in a view that does not go on from live workers at that step.
 
 ## Changes
 
-```python
-class Change(
-    Record, frozen=True, tag=...
-):  # Between the commit of `step - 1` and the opening of `step`.
-    number: int  # The next view number.
-    step: int
-    left: tuple[int, ...]
-    joined: tuple[tuple[int, Machine], ...]  # Each after its place.
-    moves: dict[int, tuple[int, ...]]  # By piece, its holders' ids, with the owner first.
-    cut_short: tuple[int, ...]  # As in `View`, so invariant 10 holds.
-    reason: str
-    time: float
-```
-
-One pure function gives the next `View` from the last and a change. The history, the agents and `postmortem` all use it, so `history.view` stays what the code reads.
-An agent that has the last view gets only the change, and any other gets the whole. A true view is sent and stored as a difference from the last too.
-Links stay open, apart from those to a machine that has left and those that a heartbeat has blamed. A follower gets each change with that step's results, so it runs each pass under that step's ranks.
-
-A change moves no keeper, and never leaves one worker with the state. Those go through a view, as today. Since a new rank 0 is started again, that includes a change of rank 0 in a job with a keeper.
+The design had a ledger entry of its own for a change. What was built is a roll call in which votes stand for answers, and a view that is stored and sent as its difference from the last. See [changes](changes.md).
 
 ### The ends of a view
 
-The design review counted 33. There are now 35 calls of `EndOfView`, of which 22 remain.
+The design review counted 33, and this table is the plan for 35. Of the first row's six, only the covers for a late machine and for a short notice have become dealings.
 
 | Becomes | Ends |
 | --- | --- |
@@ -124,7 +93,7 @@ The design review counted 33. There are now 35 calls of `EndOfView`, of which 22
 
 ## Interfaces with the large step and with donors
 
-All but the last point are agreed with [the large step](large-step.md).
+These were the plan, as agreed with [the large step](large-step.md). No dealing moves an owner yet, and a newcomer does not fetch during the step before.
 
 - **Memory.** The arena frees partial sums by step, and not by attempt or view. A transfer that a dealing cuts off counts as not taken. The leader's budget comes with a view or a change.
   It reserves nothing for a new deal, which would take 3 GiB twice at 15 machines. A machine that gets a slot below its unsent blocks, and lacks room, drops those, highest first.
@@ -140,6 +109,8 @@ All but the last point are agreed with [the large step](large-step.md).
   And it compares ranks by `Running._parting`, before the view ends. A change must keep that comparison before it, and ask `at_hand` again. Its doubt about the data is one more end of a view, which stays.
 
 ## New invariants
+
+The numbers are the model's. Its rules 13 to 17 and 23 are built, and are 14 to 17 of [the invariants](../docs/invariants.md). The others are for a sharded job's sums.
 
 | | Invariant | The model, without it |
 | --- | --- | --- |
@@ -181,9 +152,7 @@ These are argued, unless the model is named.
 | Accept an older dealing's frame if it names its span | In the model that is safe among sound machines, and not with an unproven one |
 | Every machine tells a team's head, and the heads tell each other, who withholds | Up to 32 machines each is its own head, so that is still a square |
 
-## What is built
-
-`git am journal/experiments/roles.patch` applies it. It changes the wire (`Directive.entering`, `Withholding`), and no stored entry.
+## Roles, and two of the squares
 
 | Change | Before | After | Test |
 | --- | --- | --- | --- |
@@ -199,27 +168,14 @@ the leader runs 3,116 lines for each machine at 40 machines and 2,699 at 1,000, 
 That bound does not see searches of tuples. At 160 machines it caught a planted square in each tick only in the sharded job. The cases of 1,000 machines take 90 to 220 s, so they have the mark `search`.
 The simulated sharded job has five pieces. Each machine offers each piece to its owner, so with as many pieces as machines those messages are still a square, spread over the owners.
 
-**Tested:** mypy, the quick tests of `tests/protocol` and of 16 files of stories, 350 seeds of ten scenarios, the 18 planted bugs of `shards`, `churn`, `followers` and `departures`,
-and 11 tests on real processes, of followers and of a sharded job that loses a machine. **The whole suite has not run.** The patch also applies with `git am -3` after `large-step.patch`, but the two have not run together.
+Word of a withheld slot now waits until every machine has the state, and takes up to four hops.
 
-**Failing.** No test is known to fail. One seed of `churn` did, before a rebase, and its story fails without the patch too. A sharded job with `balance` has three machines of one worker.
-Rank 0's worker is killed, and a second later the job is resized to two. It then replays from a checkpoint, which the referee calls needless. The likely cause is that the resize drops rank 0's machine, so a second worker is started again as rank 0.
+## What is not built
 
-**Missing.** Everything under dealings and changes, the rows marked +, and a planted bug for any new invariant. These are still linear at each tick while a machine leaves or is wanted:
-`departures.review` and `should_resize`. `seating._gap_for` is quadratic when many listed hosts return at once. Each view still sends its whole list, and every machine still polls the store.
-Word of a withheld slot now waits until every machine has the state, and takes up to four hops. `docs/` does not have the new words, and `docs/invariants.md` should get each new invariant as it is built.
-
-## Next: four pieces that can start at once
-
-First apply the patch, and run the whole suite. Paths are under `protocol/`, unless they name another layer. Each piece writes its own planted bugs and its part of `docs/invariants.md`.
-`leader/steps/running.py` is shared, so piece 2 begins by moving `_change_of_machines` and its helpers out of it.
-
-| Piece | In order | Touches | Deletes |
-| --- | --- | --- | --- |
-| **1. Dealings** | (a) Put the number in frames, votes and the commit, rising only with views. That changes no behaviour, so merge it at once. (b) Deal in waves, as a pure function. (c) Deal again within a step, proved in the simulator with machines that wake late. (d) Cover after two missed heartbeats, and a hung worker after a few steps. Count needless covers on full links. (e) Give smaller slices to machines with a further subtree: 2.9 vectors to 2.2 at 63 machines | `core/messages/{agents,peers,gathering}.py`, `tally.py`, `shared_slots.py`, `layout.py`, `member/{directives,peer_router,steps,attempt,exchange,plans}.py`, `leader/membership/{cover,cover_review}.py`, `leader/steps/{lateness,monitor}.py`, `leader/steps/routing/` | Six ends of a view, `EndOfView.late`, `Cover.has_tried` and `_tries`, `Directive.following` |
-| **2. Changes** | (a) Keep links across views. (b) `Change`, and views as differences. (c) Departures, lost followers and `LEAVING`, then resizes, swaps and placements. (d) A new leader's roll call ends in a dealing. (e) A checkpoint outlives dealings and changes, and followers put it off by half its period at most | `core/entries.py`, `history.py`, `matching.py`, a new `leader/membership/changes.py`, `leader/{leader,term}.py`, `leader/membership/{departures,roster,leavers}.py`, `leader/recovery/{roll_call,shards}.py`, `leader/checkpoints/`, `agent/network.py`, `postmortem/` | Seven ends, `EndOfView.resize`, `leaving` and `has_notice` (but for keepers), `RollCall._change_is_settled`, `Roster._leaving` |
-| **3. Newcomers** | (a) The member reads roles, and not `behind` or `needy`. (b) An invited spare fetches and proves during a step. Until piece 2 is in, a planned view seats it. (c) It has slots in the next step, sharded or not, and in a replay. (d) One pure function plans a step's slots, witness and checks from the roles | `leader/membership/{roles,entering,invitations,unstarted}.py`, `leader/integrity/proofs.py`, `member/following/`, `member/{admission,state_transfer,local_workers}.py` | `following/alone.py` and its helpers, `entering.starting`, `without_entered` and `is_due`, `Running._grows_in_replay` |
-| **4. Sums that last, and long waits** | (a) No machine polls the store while it hears a leader. (b) Trace and cut the 43 s before a view when a pool loses two coordinators. Keep a live state only if the new ledger has its step and digest. (c) After 1a and the large step's arena: move the owner's half of `Sums` from the attempt to the step, with rules 18 to 22. (d) Relieve a slow holder. A worker that waits at the gate must be given the lower slot first, so prove the gate again | `launcher/{own_set,pool}.py`, `agent/disk.py`, `member/shards/{sums,gate,step}.py`, `member/{worker_run,assignments}.py` | `Cover.covers_late`, and a spent run's repeat of all its slots |
-
-Then measure, in this order: the simulator at 128 machines, 48 agents on one host, `benchmarks/churn.py`, 128 real machines, and 500.
-Three things have no design yet: a hung worker without `balance` (185 s for a pool of four), the coordinators' 43 s, and the calm step's roofline at 128 machines.
+- **Sums that last.** A sharded job does not deal again within a step, and a slow holder is not relieved. Rules 18 to 22 exist only in the model.
+- **The roles marked +.** The member still reads `behind` and `needy`, and no one function plans a step from the roles.
+- **A spare that fetches and proves during the step before its first.** An entrant does both in its first step.
+- **Recalls within a step** still end the view, as does a cover in a step that saves, or once a stop is asked for.
+- **A hung worker without `balance`** has no design. It cost a pool of four 185 s.
+- `departures.review` and `should_resize` are linear at each tick while a machine leaves or is wanted. `seating._gap_for` is quadratic when many listed hosts return at once.
+- The calm step's roofline at 128 machines.
