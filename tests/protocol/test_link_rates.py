@@ -35,3 +35,10 @@ def test_owning_little_does_not_keep_a_link_slow():
     learn(rates, *usual, (30, 30))
     assert learn(rates, *usual, (30, 5), spared=[3]) == {3: 0.3}
     assert learn(rates, *usual, (100, 5), spared=[3]) == {}
+
+
+def test_a_link_that_is_slow_both_ways_sends_at_the_lower_rate():
+    """From a real first step too. At 12.6 it seemed to lose nothing by keeping its slots."""
+    rates = Rates()
+    learn(rates, *[(40, 26)] * 7, (40, 8), (12.6, 8.27))
+    assert rates.slow_senders == {8: pytest.approx(8.27 / 26)}

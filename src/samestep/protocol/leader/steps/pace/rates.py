@@ -62,11 +62,10 @@ class Rates:
 
     @property
     def slow_senders(self) -> dict[int, float]:
-        """By agent id, each one's part of the usual rate."""
-        return self._out.slow
+        """By agent id, each one's part of the usual rate. If both its rates are slow, the lower."""
+        return {x: min(part, self._in.slow.get(x, 1)) for x, part in self._out.slow.items()}
 
     @property
     def slow(self) -> dict[int, float]:
-        """Likewise, in whichever direction it is slower."""
-        slow_in = self._in.slow
-        return slow_in | {x: min(part, slow_in.get(x, 1)) for x, part in self._out.slow.items()}
+        """Likewise, with those that only receive slowly."""
+        return self._in.slow | self.slow_senders
