@@ -73,6 +73,9 @@ These are single runs on a busy host, so trust the counts.
 | | 64 simulated, a notice every 5 s: share of bare compute | 85% | 85% |
 | | The same, unwarned, before dealings | 25% | 29% |
 
+With dealings and entrants too, those 24 agents dialled 651 connections in 7 views and made 73% of the calm rate, or 47% if the losses were unwarned. Each had two slots, so one missing machine costs a third.
+128 simulated machines then made 85%, 71% and 59% of bare compute with an unwarned loss every 20, 5 and 2.5 s, and 88% with a notice every 5 s (one fresh seed, 300 s).
+
 **Neither has shown a gain in steps that exceeds the noise.** On one host a connection and a round of answers take milliseconds, and in the simulator nothing. They are meant for real links and for width,
 where they have not been measured. What a departure costs the leader no longer includes the list's bytes. It still makes a plan in linear time.
 

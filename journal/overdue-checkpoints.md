@@ -32,9 +32,12 @@ So the bound of half a period needs a period of well over four time-outs, and of
 | Pauses | 5 s | 80 s | 4 | 104 s |
 | Pauses | 2.5 s | 80 s | 4 | 107 s |
 
+With 128 machines and another seed, the longest were 100 s and 104 s at those two rates, for a period of 80 s.
 The first row also lacks dealings, so it does not show this change by itself. `test_overdue_stories.py` does: with the rule planted away, the same job misses the bound.
 The run with pauses made 128 steps, and the one without 142. Other changes landed between those two runs, and the gap was not explained. Over their first 200 s they made 68 and 70.
 
 **The cost.** A machine that has been silent for two heartbeats is dropped in a pause, though it might have come back. It then starts again, and the log names its lost passes.
 
-The scenario `pauses` makes every checkpoint overdue, among the usual faults.
+A follower whose worker hangs is not waited for, so it puts the checkpoint off until that worker is replaced.
+
+The scenario `pauses` makes every checkpoint overdue, among the usual faults, and so does one test on real processes.

@@ -467,7 +467,7 @@ def test_an_early_chunk_may_be_larger_than_64_mib(job, monkeypatch):
 
 def test_connections_outlive_a_view_that_ends_within_a_sum(job, monkeypatch):
     def connections():
-        return {x.number for each in job.agents for x in each.path.stripes._stripes.values()}
+        return {(at, x.number) for at in job.agents for x in at.path.stripes._stripes.values()}
 
     leaves = [np.full(4 << 20, leaf + 1, np.float32) for leaf in range(3)]
     for agent in job.agents:  # Each peer gets one connection.
