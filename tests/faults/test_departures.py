@@ -105,7 +105,7 @@ def test_a_step_that_outlasts_the_notice_is_dealt_out(make, fault_free, balance)
     *others, stuck = hold_all(job, "computing", 6)
     last, view = job.parent_of(stuck.pid), job.status().view
     drain(job, "--dir", job.folder / last, "--within", 0)
-    job.status(lambda status: status.view > view)
+    job.status(lambda status: status.following if balance else status.view > view)
     for trap in others:
         trap.release()
     job.status(lambda status: status.committed_steps > 6 and status.machines == 2)
