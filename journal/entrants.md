@@ -64,6 +64,7 @@ Real processes ran `churn.py --clock 15 --timeout 1.5` on four cores of a host w
 | | And the invitations, the notice, and covers with no view | 61 | 74% |
 | Unsharded, 412 and 511, side by side | With the loop of pauses, below | 45, 43 | 58%, 55% |
 | Sharded, 412 | With the invitations, and before its entrants | 47 | 67% |
+| | With its entrants. All but one newcomer had slots at once, but a start took 6.1 s, not 5.0 | 49 | 64% |
 | Unsharded, 301 | Final, on the busiest host. On idle cores 0.6.0 made 46 steps, or 56% | 53 | 69% |
 
 **So 80% on real processes has not been shown.** It needs idle cores, on which torchft must run again too. In that last run a start took 4.7 s, so the schedule allowed 66 steps at most.
