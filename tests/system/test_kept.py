@@ -100,3 +100,26 @@ def test_a_workers_children_get_only_the_users_libraries(monkeypatch, users):
     os.environ[preloads.VARIABLE] = preloads.preloaded.__wrapped__()
     preloads.hide_from_children()
     assert os.environ.get(preloads.VARIABLE) == users
+
+
+def test_a_holders_threads_take_their_copies_from_the_stretch_and_give_them_back():
+    run("""
+from samestep.worker.sharded.hands import Hands
+from samestep.worker.sharded.holder import _private
+
+def work():
+    view = _private(3 * MIB)[MIB:]
+    view[:] = 7
+    found = view.ctypes.data - MIB, _private(3 * MIB).ctypes.data
+    return lambda: places.append(found)
+
+with kept_pages(8 * MIB):
+    libc.free(first := take(8 * MIB))
+places = []
+for _ in range(3):
+    with Hands(2) as hands:
+        hands.give(work)
+        hands.finish()
+assert places == [(first, first + 3 * MIB)] * 3
+assert len(_private(0)) == 0
+""")

@@ -4,11 +4,17 @@ It does nothing in a process that lacks that library, or has another allocator i
 """
 
 import ctypes
+import weakref
 from collections.abc import Iterator
 from contextlib import contextmanager
 from functools import cache
 
+import numpy as np
+from numpy.typing import NDArray
+
 from samestep.system.preloads import path_of
+
+_process = ctypes.CDLL(None)  # Its functions are those of whichever allocator comes first.
 
 
 @contextmanager
@@ -21,6 +27,21 @@ def kept_pages(size: int) -> Iterator[None]:
         yield
     finally:
         library.samestep_serve(was_on)
+
+
+def serve_thread() -> None:
+    """This thread's large blocks come from the stretch from now on, if there is one."""
+    _library().samestep_serve(True)
+
+
+def empty(size: int, alignment: int) -> NDArray[np.uint8]:
+    """Bytes that are allocated as a tensor's are. NumPy's own never come from the stretch."""
+    block = ctypes.c_void_p()
+    if _process.posix_memalign(ctypes.byref(block), *map(ctypes.c_size_t, (alignment, size or 1))):
+        raise MemoryError(f"cannot allocate {size} bytes")
+    memory = (ctypes.c_uint8 * size).from_address(block.value or 0)
+    weakref.finalize(memory, _process.free, block).atexit = False
+    return np.frombuffer(memoryview(memory), np.uint8)
 
 
 @cache

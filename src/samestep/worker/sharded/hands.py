@@ -10,6 +10,8 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from typing import Self
 
+from samestep.system import kept
+
 Report = Callable[[], None]
 
 _MOST = 8  # More would only wait for memory, and each keeps room for a piece.
@@ -25,7 +27,8 @@ def count_for(longest: int, workers: int) -> int:
 class Hands:
     def __init__(self, count: int) -> None:
         self._count = count
-        self._threads = ThreadPoolExecutor(count, "samestep-hand")
+        # The gradients' pages are idle by now, and `malloc` would keep more for each thread.
+        self._threads = ThreadPoolExecutor(count, "samestep-hand", kept.serve_thread)
         self._jobs: deque[Future[Report]] = deque()
 
     def __enter__(self) -> Self:

@@ -32,7 +32,8 @@ from samestep.core.shards.cut import Segment
 from samestep.core.shards.ends import HEAD, Ends
 from samestep.state import piece_file
 from samestep.state.flips import is_one_flip_away, totals_of
-from samestep.state.tensors import aligned_empty
+from samestep.state.tensors import ALIGNMENT
+from samestep.system.kept import empty
 from samestep.transport import memory
 from samestep.transport.memory import Bytes
 from samestep.worker.seeding import piece_seed, seed_generators
@@ -299,7 +300,7 @@ def _arrays_in(state: Bytes) -> list[NDArray[Any]]:
 
 
 def _private(size: int) -> Bytes:
-    return aligned_empty((size,), np.dtype(np.uint8))
+    return empty(size, ALIGNMENT)
 
 
 def _copy(data: Bytes, allocate: Callable[[int], Bytes]) -> Bytes:
