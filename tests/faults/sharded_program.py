@@ -88,6 +88,11 @@ def is_told(what):
     return os.path.exists(f"{os.environ['FAULT_FOLDER']}/{what}.{os.getpid()}")
 
 
+def count_hands(*_, is_crowded):
+    passing("crowded" if is_crowded else "alone", 0, job.rank)
+    return options.hands
+
+
 def write(self, piece, data, real=Weights.write):
     real(self, piece, data)
     if piece == len(self.pieces) // 2:
@@ -144,7 +149,7 @@ def plain_body(step):
 
 
 Weights.write = write
-differences.pays, hands.count_for = lambda *_: not options.fast, lambda *_: options.hands
+differences.pays, hands.count_for = lambda *_: not options.fast, count_hands
 if options.unchecked:
     Weights.is_as_digested = lambda *_: True
 if options.plain:

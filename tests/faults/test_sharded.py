@@ -63,6 +63,7 @@ def test_machines_and_copies_change_no_bit(make, unbroken, machines, workers, pr
     job = make(Sharded, machines=machines, workers=workers, program=program)
     assert job.start().result() == unbroken()
     assert len(set(job.passed("writing", 5))) == machines * workers or program["copies"] == 1
+    assert len(set(job.passed("crowded" if machines > 1 else "alone", 0))) == machines * workers
 
 
 @pytest.mark.parametrize(

@@ -48,7 +48,8 @@ def test_an_error_reaches_the_caller_after_the_earlier_reports(count):
 def test_a_worker_uses_its_share_of_the_cores_for_long_pieces(monkeypatch, longest, workers, count):
     monkeypatch.setattr(os, "sched_getaffinity", lambda _: range(4))
     monkeypatch.setattr(os, "cpu_count", lambda: 8)
-    assert count_for(1 << longest, workers) == count
+    assert count_for(1 << longest, workers, is_crowded=False) == count
+    assert count_for(1 << longest, workers, is_crowded=True) == 1
 
 
 def test_one_pass_digests_the_tensors_and_tells_which_piece_has_changed_since():

@@ -105,6 +105,7 @@ class Loop:
         self._evaluator, self._step, self._limit = evaluator, admit.step, start.limit
         self._begun = self._has_declared = False
         slots = slots_at(start.settings.slots, admit.step) or admit.world_size
+        self._is_crowded = admit.is_crowded
         self._crew = Crew(admit.world_size, admit.machines, slots, start.balance)
         self._preparers: Preparers | None = None
         self._sharded: Link | None = None
@@ -252,7 +253,9 @@ class Loop:
             self._session.links = self.self_check.links
             self._session.donated_bytes = self.self_check.donated_bytes
             if self._sharded:
-                self._sharded.begin_loop(self._session, self._order.seed, self._crew)
+                self._sharded.begin_loop(
+                    self._session, self._order.seed, self._crew, is_crowded=self._is_crowded
+                )
                 self._has_declared = True
             while not self.over:
                 # Nothing here refers to the last step's results, so their memory can be reused.

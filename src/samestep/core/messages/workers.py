@@ -123,6 +123,7 @@ class Admit(Record, frozen=True, tag=True):
     reading: Reading = Reading()
     job: int = 0
     machines: int = 1
+    is_crowded: bool = False  # There are several machines, and all are on one host.
 
 
 class FirstWanted(Record, frozen=True, tag=True):

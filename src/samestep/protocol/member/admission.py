@@ -8,6 +8,7 @@ from samestep.protocol.leader.integrity.proofs import Evidence
 from samestep.protocol.member.local_workers import LocalWorkers
 from samestep.protocol.member.worker import Worker
 from samestep.protocol.ports import MemberPort
+from samestep.protocol.succession import host_in
 
 
 def admit_worker(
@@ -38,5 +39,6 @@ def admit_worker(
         directive.reading,
         view.job,
         len(view.machines),
+        len(view.machines) > 1 and len({host_in(each.address) for each in view.machines}) == 1,
     )
     port.workers.send(worker.local_rank, order, state)

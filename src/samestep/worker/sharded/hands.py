@@ -18,10 +18,13 @@ _MOST = 8  # More would only wait for memory, and each keeps room for a piece.
 _LEAST_ELEMENTS = 1 << 18  # The time of a smaller piece goes mostly to Python, which has one lock.
 
 
-def count_for(longest: int, workers: int) -> int:
-    """For pieces of so many elements, on a machine with so many workers."""
+def count_for(longest: int, workers: int, *, is_crowded: bool) -> int:
+    """For pieces of so many elements, on a machine with so many workers.
+
+    Machines that are crowded on one host all update at once, and more threads only slow them.
+    """
     cores = min(len(os.sched_getaffinity(0)), (os.cpu_count() or 1) // workers, _MOST)
-    return max(cores, 1) if longest >= _LEAST_ELEMENTS else 1
+    return max(cores, 1) if longest >= _LEAST_ELEMENTS and not is_crowded else 1
 
 
 class Hands:

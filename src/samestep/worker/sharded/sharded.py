@@ -117,8 +117,8 @@ class Link:
     def of(sharded: Sharded) -> "Link":
         return sharded._link
 
-    def begin_loop(self, session: Session, seed: int, crew: Crew) -> None:
-        count = hands.count_for(max(self.weights.lengths), crew.workers)
+    def begin_loop(self, session: Session, seed: int, crew: Crew, *, is_crowded: bool) -> None:
+        count = hands.count_for(max(self.weights.lengths), crew.workers, is_crowded=is_crowded)
         self._session = session
         self.holder = Holder(session, self.weights, self._first, seed, count)
         self.kept = kept(memory_limit(), crew.workers)
