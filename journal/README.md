@@ -156,6 +156,7 @@ Each file here records one design decision: the problem, the options with their 
 - [One budget for a sharded machine](one-budget.md)
 - [A slow link in a sharded job](slow-links.md)
 - [Gradients stream](streaming-gradients.md)
+- [The tail on all cores, and whole weights on fast links](tail-on-all-cores.md)
 
 ## PyTorch, the Trainer, JAX and devices
 

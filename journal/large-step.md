@@ -1,11 +1,7 @@
 # Rebuilding the large step
 
-**Status: begun, and not on main.** [`experiments/large-step.patch`](experiments/large-step.patch) has three finished parts. This file has their figures, and the design of the rest as four pieces of work.
-No step has been timed with any of it, so **no goal is shown to be met**. Paths are under `src/samestep/`, unless they begin with another folder of the repository.
-
-```sh
-git am journal/experiments/large-step.patch && python setup.py build_ext --inplace
-```
+**Status: built, and timed on one host.** No real machine has run it, so only the stand-in's goal can be judged, and **that is missed: 50.4 s, for 48.** 0.6.0 takes 61.3. This file has the first three changes, [the stand-in](#the-stand-in), and what became of the rest of the design.
+Paths are under `src/samestep/`, unless they begin with another folder of the repository.
 
 ## The problem
 
@@ -23,10 +19,10 @@ Of the 80 s over the limit in the second run, 25 went to new weights, 13 to the 
 
 **No bit and no digest may change.** That rules out a sum on a grid of integers, which needs one vector but is a third way to add. Sharded weights would need 140 s of traffic for 32 s of compute.
 
-## What is built
+## The first three changes
 
 The host was overloaded, with a load of 65 on 32 cores. So these are bytes, page faults and one thread's CPU time, and the speeds are low: the old coder ran at 2 to 3 GB/s, where [it has run at 11](packing.md).
-The data is real: `real_updates.py` trains a GPT of 5.6 million parameters on Python's library, with AdamW at 3e-4. The scripts named here are in the patch, under `journal/experiments/`.
+The data is real: `real_updates.py` trains a GPT of 5.6 million parameters on Python's library, with AdamW at 3e-4. The scripts named here are in `experiments/`.
 
 ### A coder for 16-bit words
 
@@ -66,6 +62,7 @@ Coding by the old exponent could save 0.4 s of a link at the target's size, so i
 
 - A difference begins with `Ends(base, result)`, the checksums of the old and the new weights. Only `result` enters a digest, so the coding is free to change.
 - Only the owner knows its size. So the size is in the `Spec`, and `Started` announces it.
+- The owner [checks its base](bugs/base-checked-after-the-commit.md) against the digests that the ranks compare before the commit.
 - After the commit each worker copies a piece, checks the base, adds the gaps, checks the result, and only then writes it back. So no piece is ever half written but by a death.
 - **A half-applied step** is a dead worker, whose successor fetches the weights whole, as before. A worker whose check fails says why and sends itself SIGKILL.
   It first left as a crash does. But the agent counts a crash after the commit as a failed pass, and the test's whole job went back to step 0.
@@ -78,10 +75,9 @@ Coding by the old exponent could save 0.4 s of a link at the target's size, so i
 | float32 | 159 | 130 | 9d0e156407a2d8d8 |
 
 That is `samestep run --machines 4 --no-self-test benchmarks/large_job.py --millions 6 --slots 4 --steps 8 --copies 2 --tokens 32`, with real compute, on a loopback device of its own that was capped at 600 Mbit/s.
-The agents never turned their coder on there, so a build with only the new coder also sent 80 MB. Why they did not was not traced.
+The agents [never turned their coder on](bugs/gradients-went-uncoded.md) there, so a build with only the new coder also sent 80 MB.
 
-**The cost.** Applying a vector takes about 3 s of one thread, in every worker, where a copy did before. By these speeds one thread gains only on links below 0.9 GB/s for bfloat16, and 0.45 GB/s for float32.
-So a job on one host or on fast links should be slower with the patch as it is. That was not timed. Piece 4 must mend it before a release.
+**The cost.** Applying a vector takes about 3 s of one thread, in every worker, where a copy did before. So it runs on [all the worker's cores, and fast links get the weights whole](tail-on-all-cores.md).
 
 ### Kept pages, and less waiting in the backward pass
 
@@ -95,144 +91,83 @@ What does not fit goes to `malloc`. It replaces the heap's padding. And the cour
 | And the courier | 3,302; 26; 45 | 0.04; 0.03; 0.05 | 0.20; 0.28; 0.27 | 4.18 |
 
 The gradients there are simulated, which matters only for their sizes, and there is no agent. Waits are wall time.
-**The backward pass still waits:** 0.06 to 0.10 s on its way, and the rest at its end, for the embedding. To overlap that with the next slot, the worker must stop asking for room by the slot. That is piece 1.
+The backward pass still waited then: 0.06 to 0.10 s on its way, and the rest at its end, for the embedding. [The arena](arena.md) moved that into the next slot.
 
-The stretch stays resident between slots, 0.5 GiB more than before at the target's size, and no budget counts it yet. Real activations' gradients share it, and were not tried at a size that fills it.
-An allocator for torch would have to be built against each torch, and [a heap that keeps everything](fresh-pages.md) fragments. The price of a preloaded one is that every `free` of every worker passes through it, which was not timed.
+The stretch stays resident between slots, 0.5 GiB more than before at the target's size, and the budget counts it. Real activations' gradients share it, and were not tried at a size that fills it.
+An allocator for torch would have to be built against each torch, and [a heap that keeps everything](fresh-pages.md) fragments. The price of a preloaded one is that every `free` of every worker passes through it, for [a few nanoseconds](tail-on-all-cores.md#one-host).
 
-### Tests
+The simulator does not code real differences. The coder's and the differences' tests run under the address and undefined-behaviour sanitizers.
 
-| | |
+## The rest of the design
+
+| Planned | What became of it |
 | --- | --- |
-| New, and passing | In `tests/faults/test_data_path.py`, every bfloat16 in either half of a word, and a difference that is passed on. `tests/worker/test_differences.py`: every 16-bit gap, all widths, a wrong base and each flipped bit. `tests/system/test_kept.py`. The zones in `tests/core/test_schedule.py`. In `tests/faults/test_sharded.py`, a real worker that is killed, or has a bit flipped, half way through the pieces |
-| Seen to fail without their change | The coder's size, the zones, and the flipped bit, for which the job then goes back to step 0 |
-| Under the address and undefined-behaviour sanitizers | The coder's and the differences' tests, with this CPU's widest instructions |
-| Old, and passing | The quick tests of sharding in `tests/faults`, `interface`, `pytorch` and `simulation`. 13 of the slow ones in `tests/faults/test_sharded.py`. The planted bugs of sharding. 40 seeds each of `shards`, `holders` and `churn`. ruff and mypy |
-| Changed | The simulator's sharded worker sends a difference of a varying size, and its check compares the whole message. `hardware.py` compares checksums in place of bytes. The courier's test has the new rule. `sharded_program.py` has the trap `applying` |
-| Failing | None that was run |
-| Not run | The whole suite, the searches, the thread sanitizer, `_kept.c` under any sanitizer or behind another allocator, real processes in several zones, a resume of a run of 0.6.0, and any other CPU |
-| Missing | A planted bug for a difference on a wrong base. The simulator does not code real differences |
+| An arena with three accounts, and room piece by piece | [Built](arena.md), with no accounts of its own |
+| One budget, made by the leader, and ownership that follows the links | Built: [the budget](one-budget.md), and [slow links](slow-links.md) |
+| No snapshot | [Donors and checkpoints read the weights where they lie](lent-weights.md). A receiver still has a second copy |
+| One copy of the weights for a machine's workers | Not built. [They decode each difference once](decoding-once.md) |
+| The tail on all cores | [Built](tail-on-all-cores.md) |
 
-**One known gap.** A base is checked only after the commit. If a bit flips in the *owner's* weights between its digests and its trial, every other worker fails its check and is replaced.
-In 0.6.0 such weights were published too, and only the other holders' updates could show it. They still run first, but this was not tested. It would be better for each holder to compare the base before it votes.
+## The stand-in
 
-## The design of the rest
+`benchmarks/large_stand_in.py` gives each machine a network namespace, nine slots, and a link on which a gradient takes 3.05 slots' time. Memory shrinks with the model. All times below are the target's.
+By default it has 8 machines with one copy, and so each owns four times the target's share. With 18 GiB they add four slots at once, as the target's 32 do. With the target's 15.68 they add two, as 15 machines do.
 
-It is argued, and not built. Roles, numbered dealings and changes without a roll call are being designed beside it, and these points are common to both:
+**The simulated steps must pack no better than real ones.** `benchmarks/large_packing.py` checks that before each run. They now have no momentum, so that every step moves the weights as far, and one gradient in 64 is 32 times larger.
+That changed the job's digests, so 0.6.0 is given this checkout's program. The gradients' mark is that of dense normal values, and the real ones above packed to 0.61.
 
-| Question | Answer |
-| --- | --- |
-| A partial sum's name | (step, piece, span), with no sender, view or dealing. Frames still bear their dealing. Memory is freed by the step, so that what an owner has taken can outlive a dealing |
-| Who changes holders? | The leader, in a view or a `Change`. The budget comes with those, and never with a dealing |
-| And owners? | The owner is the first of a copyset that is not covered. To move ownership, the leader reorders copysets, in a planned view until `Change` exists. There is no second field for owners |
-| Room for a new dealing | None is reserved, since one more gradient, or owning all that one holds, is 3 GiB each on 15 machines. A machine that is dealt a slot below its unsent blocks, and lacks room, drops those, highest first, and computes them again if they are wanted. The leader ends the view if `Budget.allows(owners)` is false |
-| A newcomer's weights | The state's blocks, named by hash and labelled with their step, from any trusted worker. With all of step s it applies the differences of s. If a commit overtakes it, it asks for the next list. Carried data comes from its donor, by the one admission |
-
-A machine's memory is then five things, and one `Budget` counts them all: the weights, the pieces, the kept stretch, the arena, and a sixth for the program.
-
-### First, one small commit
-
-It lets the four pieces start at once, each with today's behaviour behind its interface.
-
-```python
-class Budget(Record):  # In core/entries.py, and the last field of `Shards`. Sizes are in bytes.
-    width: int    # The most slots that a machine adds before their sum leaves.
-    sending: int  # The arena's three accounts. See piece 1.
-    owning: int
-    errands: int
-    kept: int     # The stretch of each worker.
-
-# The port in protocol/ports.py. `take` gives None if the account is short, and `freed` is called later.
-arena.take(account, size) -> Bytes | None
-arena.resize(budget)
-
-# In core/messages/shards.py.
-Room(run, extents)       # To a worker: stretches of the arena, as offsets and sizes, that it may fill.
-RoomWanted(run, slot, size)
-BlockWanted(step, index) # To a worker, with an extent of `errands` for the copy.
-BlockGiven(step, index, is_right)
-```
-
-### Piece 1: the arena, and room piece by piece
-
-**Invariant: a steady step takes no fresh page, and the arena's resident bytes never pass the budget.** The agent makes one shared file, which each worker maps once, with `MADV_DONTFORK`.
-Only the agent allocates, in grains of 256 KiB, by a pure class that the simulator runs too. An extent comes back when its last view has gone, as a region does today, and a dead worker's when it has been reaped.
-
-| Account | Holds | Once the slots are given |
+| Size | Real AdamW at 3e-4 | Simulated: the median of 12 steps, and the range |
 | --- | --- | --- |
-| `sending` | Workers' leaves and stacks, and blocks that are unsent | Its room serves the holders' sums, the differences, and a restarted worker's state |
-| `owning` | Subtrees on their way here, and the sums so far | It holds the sums of owned pieces |
-| `errands` | Blocks for a newcomer or a checkpoint, and copies of pieces that are being saved | The same. It is never lent, so a recovery cannot wait for a slot |
+| Differences, bfloat16 | 0.21 | 0.233 (0.204 to 0.241) |
+| Differences, float32 | 0.58 | 0.615 (0.457 to 0.619) |
+| Coded gradients, bfloat16 | 0.72 | 0.735, of the last step. Without the large ones, 0.714 |
 
-- The file is longer than the budget. If an account has the bytes but no gap fits, as for a `whole` tensor, the arena punches holes in free extents and goes on at the end. So fragments cost fresh pages, but never a wait or an overdraft.
-- Threads touch what the first step will need while the program starts. A machine with ample memory touches only what it uses.
-- A worker asks for a few pieces' room ahead, and no longer for a slot's. The *courier* waits for room, and lives as long as the run, so the next forward pass overlaps the last addition. `finish(part)` goes through it too.
-- The gate's proof stays. A worker has its own stack's room for sure, so it waits only for blocks of lower slots, which owners take without fail. So the job's lowest slot never waits for good.
-- A program that *withholds* a slot, and `--recover origin`, need unbounded room. They may draw on all that the machine has left, and then exit 2 with the numbers, where today Linux kills them.
-- Early chunks and the data threads' buffers come from `malloc`, with a limit of a quarter of the *host's* memory. Give them a line in the budget. They are a suspect for the one run in which a machine took 3.17 GiB of its 3.
+**The result depends on how much of a core the scaled work gets.** A model of a sixteenth of the size, on a clock four times as fast, gives the code a quarter of the target's work in each second. The goal was set at that size, with 16 machines of two cores.
+A quarter of the size at four times the speed gives it all of the target's work, but then eight machines share one host's memory, which real ones do not. Both were run, on 32 idle cores, in turn, with equal digests.
 
-**New:** `core/shards/extents.py`, `transport/arena.py`, `worker/sharded/grants.py`. **Edits:** `transport/array_lender.py` (an offset), `protocol/member/shards/gate.py` and `sums.py`, `protocol/member/reduction.py`, `agent/data_path.py`, `worker/sharded/gradients.py`, `worker/body/run.py`, `torch/sharded/courier.py` and `optimizer.py`.
-**Deletes:** gifts, `allocate_for_good`, the trims in `data_path.py`, and the sharded uses of `Pool.expect` and `Pool.trim`. Unsharded jobs keep `Pool`.
-**Done when** a steady step's faults and kernel time are near none in both processes, the referee holds every account at every event, and a job with room for two slots waits for almost none.
+| A plain step, s | 0.6.0 | Now | Aim |
+| --- | --- | --- | --- |
+| `--machines 16 --millions 100 --clock 4 --copies 3 --gib 19`, at 7c1916fd | 62.5; 61.3; 60.8 | **50.7; 50.4; 50.2** | 48 |
+| `--millions 400 --clock 4`, at e2c049bc | 73.9; 70.3; 68.0 | **60.7; 60.3; 59.4** | |
 
-### Piece 2: one budget, and then ownership by link
+In the first row a machine sends 2.39 vectors for 3.33, and its peak rose from 1.47 to 1.55 GiB. Its own code takes 82 core-seconds for 68. That row's phases were not recorded.
 
-One pure function, `budget.plan(footprint, placement, stock, machines, slots, balance)`, gives a `Budget` or says what is lacking. The leader stores its answer in the view.
-At step 0 the leader knows no sizes, so agents call the same function, as they do for the placement. A stored view has none, and is planned when it is read.
+| Where the second row's time goes, in the middle runs | 0.6.0 | Now | Planned |
+| --- | --- | --- | --- |
+| From the commit to the first slot: updates, and new weights | 5.1 | 7.5 | 1.5 |
+| Slots, with their waits for additions and room | 48.9 | 45.7 | 31.5 |
+| From the last gradient to the norm | 4.8 | 3.6 | 5.5 |
+| Trials, and new weights on their way | 10.8 | 4.0 | 2.5 |
+| Vectors sent | 3.01 | 2.14 | |
+| A machine's core-seconds: its own code; the kernel | 71; 32 | 82; 20 | |
+| Page faults, as GiB of small pages | 4.8 | 0.2 | |
+| The highest peak, of 4.5 GiB | 3.94 | 4.16 | |
 
-- `Footprint` gains the largest tensor, for `kept`. The worker's refusal before the loop calls the same function.
-- Without `balance` the width is given by the ranks' runs of slots, and the function only checks that it fits. A job that 0.6.0 ran must not be refused: try the smallest memories of the tests against both.
-- Count a difference at the weights' full size, in `sending`'s room. Noise does not shrink, and a guess must not cost a machine.
-- `errands` is a checkpoint's share of the weights, three batches of pieces, and eight blocks for newcomers. `kept` may be cut to nothing before the width is halved.
+So there the links no longer set the time, and the cores do. A slot that should sleep through most of 3.5 s took 4.7, without its waits.
+And the work after the commit took 7.5 s, where [one holder by itself](tail-on-all-cores.md) would take 2.1. We suspect the one host's memory for both, and have not shown it. Real machines must tell.
+**The peak is higher than before,** by 0.2 GiB. The arena, the kept stretch and the hands all add to it, and we did not part their shares. The hands' share [has been removed since](tail-on-all-cores.md#memory), and these were not run again.
 
-**Ownership.** Votes give each machine's rate in and out, from the times that its links were busy. The leader reorders copysets so that each owner's bytes, over its rate, are even.
-It does so only for a gain of a tenth of a step that has lasted three steps, and only as `Budget.allows`. No state moves, and with three copies a machine can give all its pieces away.
+### Each change by itself
 
-That relieves only what a slow machine receives. Nine slots leave as two or three blocks, which are 45 to 67 s at 103 MB/s, and eight aligned ones as one block.
-So the dealer must count a machine's *blocks* against its link too. And make differences `balanced` in `plans.py`, so that the slices' shares take relaying from slow machines. They are passed on by those shares already, but teach the leader nothing.
+One run each, of two plain steps, with `--clock 2` on four cores of a busy host. So a machine has half a core, and no hands. All five had one digest.
 
-**New:** `core/shards/owners.py`. **Edits:** `core/shards/budget.py` and `placement.py`, `protocol/leader/recovery/shards.py`, `protocol/member/shards/pieces.py` and `saving.py`, `worker/sharded/fit.py`, `agent/stripes.py`, `protocol/member/plans.py`.
-**Deletes:** `core/shards/room.py`, `Pieces.budget` and `batch`, the leader's own `budget`, and `Steps._width`.
-**Done when** no machine passes its stated memory through bursts of losses and saves, in a cgroup, and a machine with a third of the link costs under a tenth of the step.
+| | A plain step, s | Vectors sent | Kernel, s |
+| --- | --- | --- | --- |
+| 0.6.0 | 59.1; 58.0 | 3.01 | 38 |
+| The first three changes, at 537e2180 | 48.5; 51.2 | 2.14 | 23; 37 |
+| And the arena and the budget, at 3cb6f0d3 | **48.1; 49.7** | 2.13 | 16; 20 |
+| That, without differences | 52.8; 52.8 | 2.56 | 15 |
+| That, with no coder at all | 51.5; 51.3 | 2.84 | 16 |
+| With `--gib 15.68`, three steps: 0.6.0 | 77.5; 76.5; 75.1 | 4.51 | 43 to 48 |
+| The same, with the arena and the budget | **49.7; 54.0; 52.4** | 3.43 | 28 to 30 |
 
-### Piece 3: one copy of the weights
+### The start
 
-**First, no snapshot.** That is all that the target needs, with its one worker on a machine. Outside the step function, a donor hashes its state where it lies, and gives the list of blocks with the header and the small values.
-It then computes as usual, while a thread answers `BlockWanted`. The file's bytes and the blocks' names stay those of today, and so do the routes and the receivers. A checkpoint's share is read in the same way.
+From the launch to the first commit is the program's start and little more than a step. With four machines and 200 million parameters, the last worker began its slots after 15 s of the host's, and the commit came 26 s later, for 24 in later steps.
+In the first row above, step 0 ended at 78 to 81 s, for 99 to 123, though the faster clock makes each second of the imports four. In the second row it ended at 102 to 110 s, for 111 to 138, and sent 2.12 vectors for 3.52.
+The 255 s of 15 real machines were mostly one slow step, and have not been measured again.
 
-- **No save is torn.** The thread checks each copy against the list. After the commit, the worker waits for the copy in hand, copies the rest of a checkpoint's share into `errands`, and refuses that step's other blocks. Only then does it apply a difference.
-- A step function may change the state for a moment. A block that fails its check therefore drops the run, and the donor gives the rest first. So `DropRun` stays for that, and no longer for room.
-- A machine that writes a whole checkpoint, for want of a shared folder, holds its vote until it has read the weights, as it does for the pieces.
+## What is left
 
-**Then, one copy for several workers.** Each maps the machine's copy privately, by `worker/machine_memory.py`. The workers meet after the commit, share the pieces to apply, and meet again, so a difference is decoded once on a machine.
-A page that a pass has written is compared and written back at the next meeting, as `torch/shared/one_copy.py` does. A tensor that has an alias, or is NumPy's, stays private and is counted for each worker.
-A worker that dies between the two meetings leaves the copy half applied. Each piece then matches its base, its result or neither, and only in the last case does the machine fetch the weights again.
-
-**New:** `state/lent_blocks.py`, `worker/lending.py`, `torch/sharded/one_copy.py`. **Edits:** `state/state.py`, `worker/session.py`, `protocol/member/state_transfer.py`, `steps.py` and `blocks/swarm.py`, `protocol/leader/membership/entering.py`.
-**Deletes:** `Session._make_room`, `Echo`, `has_copy`, `all_have_state`, `drops_runs`, `StateTransfer.release`, `_resting` and `with_few_donors`. The lines of those in `gate.py` go after piece 1 has landed.
-**Done when** a donor's peak is that of any machine, it computes all its slots, and a checkpoint that races an update restores whole, with and without `balance`.
-
-### Piece 4: the tail on all cores, the start, and the measurements
-
-- `Holder` gives `make` and `apply` to a pool of the worker's cores, since both let go of the interpreter's lock. It joins them before the commit reaches the loop. A piece's apply follows its own `Update`, which reads the old weights.
-- torch's own updates may use that pool, with the caller's flush-to-zero mode. A program's function stays on one thread, since the global generators are seeded for each piece.
-- Time a job on one host. If differences still lose there, let the owner store the planes uncoded while its agent does not compress. `Ends` and the checks stay the same.
-- Step 0 is sent uncoded, since `Stripes.compresses` begins false. Begin with it on between hosts, and find why it stayed off in the job above. Build the pieces while the first slots run.
-- Write the stand-in in `benchmarks/`, beside `large.py`: nine slots a machine, a link on which a gradient takes 3.05 slots' time, and memory scaled with the model.
-  **Make its differences no smaller than 0.21 in bfloat16 and 0.58 in float32, and its coded gradients no smaller than 0.72.** Print all three. `large_job.py`'s simulated gradients have not been checked against these.
-
-**New:** `benchmarks/large_stand_in.py`. **Edits:** `worker/sharded/holder.py` and `differences.py`, `torch/sharded/update.py`, `protocol/member/shards/step.py`, `benchmarks/large_job.py`, and one line of `agent/stripes.py`.
-**Done when** the tail's CPU time is spread over the cores, and each piece's gain has been timed by itself on the stand-in.
-
-### What that should give
-
-On 32 machines with even links of 300 MB/s: 32 s of slots, 5.5 for the part of the last block that the last backward pass does not hide, 1 for the trial, 2 for the differences and 1.5 to update and apply.
-That is 42 s, if the earlier blocks have left by then. The aim of 48 s leaves 6 for slow machines, which cost far more than that in the second real run.
-
-## Next steps, in order
-
-1. Apply the patch, run the tests that it has not had, and have its changed tests checked independently. Raise `handshake.PROTOCOL` if a release has had its present number, since the coder and the differences change the wire.
-2. Land the coder. Land the differences with piece 4's threads, and the kept pages once the budget counts them.
-3. Make the small commit of interfaces, and start the four pieces. The stand-in comes first in piece 4, since the others measure on it.
-4. Merge in the order 2, 1, 3. Ownership by link and the copy for several workers come last.
-5. When the stand-in takes 48 s, run 32 and 15 real machines, and compare the digests with those of 0.6.0. Then time real text beside FSDP2, in both dtypes, with one and four workers.
+The stand-in's last seconds are in the cores: the additions beside the slots, and the update's many passes over each piece.
+Run 32 and 15 real machines, and compare the digests with those of 0.6.0. Then time real text beside FSDP2, in both dtypes, with one and four workers.

@@ -15,6 +15,7 @@ Our first guess was that the measurement was wrong. A trace showed that it was n
 
 **A third cause, found by reading.** The rate is all bytes over the time of the busiest connection. That is right if all are busy at once, but gradients go to one owner after another.
 So where slots are long, a link seemed up to as many times faster as it has peers. New weights go to all at once, so their phase is now measured apart, and the slower phase counts.
+On eight machines with links of 150 MB/s and slots of 12 s, the gradients' phase gave 203 to 388 MB/s, and that of the weights 89 to 131.
 
 Reductions that begin before the first connection has answered still go uncoded.
 
