@@ -9,7 +9,7 @@ Once the simulator refused any copy without the data, 6 seeds of 1,200 failed.
 
 | Option | Outcome |
 | --- | --- |
-| Ask again for a follower, if the snapshot under way is a checkpoint's | Not built. In at least three of those seeds, no follower took part |
+| Ask again for a follower, if the snapshot under way is a checkpoint's | Built first, and removed. In at least three of those seeds, no follower took part |
 | Every snapshot has the data | Chosen. All six seeds pass, and a distinction is gone |
 
 A checkpoint makes no more searches than before: the one that gives the data replaces the one that asked whether a copy would lack any.

@@ -8,14 +8,12 @@ import pytest
 from msgspec.structs import replace
 
 from samestep.core.entries import Policy, StateSource
-from samestep.core.messages.workers import Donate, SlotClaim
+from samestep.core.messages.workers import SlotClaim
 from samestep.protocol.leader.membership.cover import Cover
 from samestep.protocol.leader.membership.entrants import Entrants
 from samestep.protocol.leader.steps import running
 from samestep.protocol.member.following.fetcher import Fetcher
-from samestep.protocol.member.following.supplier import Supplier
 
-from .donors import CountingJob
 from .entrants import BUGS
 from .job import Job
 from .planted import plant
@@ -235,23 +233,3 @@ def test_a_leaver_runs_each_step_that_its_notice_allows(job, computed):
     comes_to(job, step + 3)
     assert [computed[step + at][agent] for at in range(3)] == [8, 8, 0]
     assert computed[step + 1].total() == computed[step + 2].total() == SLOTS
-
-
-def test_a_follower_is_not_given_a_checkpoints_copy_which_lacks_the_carried_data():
-    policy = Policy(3, deadline_s=60, machine_timeout_s=10)
-    sizes = {"workers": [1] * 3, "steps": 30, "slots": 4}
-    job = CountingJob(World(0), coordinators=1, policy=policy, compute_s=0.05, **sizes)
-    job.start, job.mark, job.is_cheap = replace(job.start, balance=True), (0, 99), True
-    comes_to(job, 10)
-    held, serve = [], Supplier.serve
-    with patch.object(Supplier, "serve", lambda *asked: held.append(asked)):
-        job.agents()[2].local_workers[0].crash()
-        assert job.world.run(5, lambda: held)
-    supplier, fetch = held[0]
-    [donor] = supplier._context.local_workers.all
-    assert job.world.run(1, lambda: donor.can_donate)
-    donor.begin_donation(donor.step)
-    supplier._port.workers.send(0, Donate(donor.step, (), donor.step))
-    serve(supplier, fetch)
-    comes_to(job, 20)
-    assert all(x.source is StateSource.LIVE for x in [*job.referee.history.recent_views][1:])

@@ -50,7 +50,6 @@ class Supplier:
         self._chain: list[Machine] = []  # Those that share the last snapshot, in order,
         self._chain_step = 0  # and its step.
         self._copies_at: int | None = None  # The last step that it has copied for an entrant.
-        self._has_asked = False  # Whether the next snapshot has the carried data that a copy needs.
 
     @property
     def gives_soon(self) -> bool:
@@ -65,7 +64,7 @@ class Supplier:
         """Followers ask again in each view. A job that has gone back makes its results again."""
         self._askers.clear()
         self.expected.clear()
-        self._chain, self._copies_at, self._has_asked = [], None, False
+        self._chain, self._copies_at = [], None
         step = self._context.step if self._context.place is not None else 0
         self._kept = {at: results for at, results in self._kept.items() if at < step}
         self._recent = deque(at for at in self._recent if at < step)
@@ -102,15 +101,10 @@ class Supplier:
         """Call before the workers begin a step, since they hear no request while they compute."""
         context, directive = self._context, self._context.directive
         if self._copies_at != context.step and context.me.id in directive.donors.values():
-            self._copies_at, self._has_asked = context.step, True  # `StateTransfer` may have.
+            self._copies_at = context.step
             self._ask_for_state()
 
     def donated(self, donation: Donation, state: Bytes) -> None:
-        has_asked, self._has_asked = self._has_asked, False
-        if self._context.directive.past.common and not has_asked:  # It is a checkpoint's.
-            if self.owes_state:
-                self._ask_for_state()
-            return
         askers, step = sorted(self._askers.pop(None, ()), key=lambda x: x.id), donation.step
         if askers or (step == self._copies_at and not self._is_offered(step)):
             self._chain, self._chain_step = [], step
@@ -160,7 +154,6 @@ class Supplier:
         trusted = [worker for worker in holders if worker.trusted]
         if trusted and not any(worker.donating for worker in trusted):
             trusted[-1].begin_donation(self._context.step)
-            self._has_asked = True
             step, past = self._context.step, self._context.directive.past
             self._port.workers.send(
                 trusted[-1].local_rank, Donate(step, past.common, past.compared)
