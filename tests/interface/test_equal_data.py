@@ -28,6 +28,7 @@ def lose_machine(how):
 rows, count, best = [], 0, {"loss": 99}
 """
 EQUAL = "note(n); rows.append(n); count += n; best['loss'] = min(best['loss'], abs(n - 3))\n"
+ALONE = "if job.rank == 2 and n == 68:"
 WHOLE = f"{[*range(STEPS)]} {sum(range(STEPS))} {{'loss': 0}}"
 
 
@@ -97,6 +98,38 @@ def test_a_hidden_change_counts_from_the_next_vote_though_no_search_is_due(shell
     write(shell, before=before, loop=EQUAL + loop, after="print(-1 in rows)", steps=72)
     done = run(shell, workers=3)
     assert "[rank 2] True" in done.out and "[rank 1] False" in done.out
+
+
+@pytest.mark.parametrize(
+    ("before", "change", "after"),
+    [
+        ("skipped = 0", "skipped += bad", "skipped"),
+        ("best['skipped'] = 0", "best['skipped'] += bad", "best.get('skipped')"),
+        ("log = {'a': {'odd': []}}", "log['a']['odd'] += [n] * bad", "len(log['a']['odd'])"),
+        (
+            "class Log: pass\nlog = Log(); log.n = log.odd = 0",
+            "log.n += 1; log.odd += bad",
+            "log.odd",
+        ),
+        ("seen = np.zeros(10**5, int)", "seen[777] += bad", "seen.sum()"),
+        ("import io; out = io.StringIO()", f"{ALONE} print(file=out)", "len(out.getvalue())"),
+        ("left = iter(range(3))", f"{ALONE} print(*left)", "int(not [*left])"),
+    ],
+    ids=["variable", "key", "nested", "attribute", "array", "buffer", "iterator"],
+)
+def test_so_does_a_first_change_to_data_that_no_search_has_named(shell, before, change, after):
+    loop = f"bad = (n, me()) == (68, 2)\n{change}\n{dies(2, 69)}\nif n > 60: time.sleep(0.2)"
+    before = f"{HELPERS % 0}{before}\nstate['large'] = np.zeros(1 << 21)  # Few steps have a check."
+    write(shell, before=before, loop=EQUAL + loop, after=f"print('has', {after})", steps=72)
+    done = run(shell, *SELDOM, workers=3)
+    assert "[rank 2] has 1" in done.out and "[rank 1] has 0" in done.out
+
+
+def test_a_first_change_that_all_make_leaves_no_keeper(shell):
+    loop = f"if n == 68: late.append(n)\n{dies(2, 69)}\nif n > 60: time.sleep(0.2)"
+    before = HELPERS % 0 + "late = []; state['large'] = np.zeros(1 << 21)"
+    write(shell, before=before, loop=EQUAL + loop, after="print(late)", steps=72)
+    assert "[rank 2] [68]" in run(shell, *SELDOM, workers=3).out and replayed(shell) == 0
 
 
 @pytest.mark.parametrize("odd", [0, 2])
@@ -236,3 +269,19 @@ def counted(steps):
     program(shell, dies(1), before=before)
     edit(shell, "job.map_reduce(gradient)", "counted(job.map_reduce(gradient))")
     assert f"[rank 1] counted {STEPS} {STEPS} {STEPS}" in run(shell, workers=3).out
+
+
+@pytest.mark.parametrize("first", ["rate = 1", "rate = 1; yield 0"])
+def test_a_generator_goes_on_from_its_donor_s_place(shell, first):
+    before = f"""
+def schedule():
+    {first}
+    while True:
+        yield rate
+        rate *= 2
+rates, used = schedule(), []
+"""
+    program(shell, "used.append(next(rates))\n" + dies(1), before=before, after="print(used)")
+    done = run(shell, *SELDOM, workers=3)
+    wanted = ([0] * ("yield" in first) + [2**n for n in range(STEPS)])[:STEPS]
+    assert f"[rank 1] {wanted}" in done.out and replayed(shell) == 0

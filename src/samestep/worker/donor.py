@@ -5,7 +5,7 @@ See journal/donors.md.
 
 import time
 from collections import deque
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 
 from samestep.core.carried import READ
 from samestep.core.common import DONATED, Shown
@@ -37,27 +37,31 @@ class Donor:
         if READ in self._carried.names:
             self._before |= self._digests(surely=surely)
 
-    def show(self, *, surely: bool, runs_apart: bool) -> Shown:
+    def show(self, *, surely: bool, runs_apart: bool, watch: Callable[[], float] = float) -> Shown:
         """Unless `surely`, it shows nothing if that would slow the job. The rank is then a keeper.
 
         It leaves out what the step function may both read and have changed. After a fault all
         ranks have run that twice, so they could be equal and wrong.
+
+        `watch` has any data named that has begun to change, and says what each call of it costs.
         """
         carried = self._carried
-        self._shown, digests = carried.needed, self._digests(surely=surely)
+        digests = self._digests(surely=surely, watch=watch)
+        self._shown = carried.needed
         if READ in carried.names:
             digests = {x: now for x, now in digests.items() if self._before.get(x, now) == now}
         return Shown(digests, len(carried.needed) + runs_apart) if digests else Shown()
 
-    def _digests(self, *, surely: bool) -> dict[str, int]:
+    def _digests(self, *, surely: bool, watch: Callable[[], float] = float) -> dict[str, int]:
         """They are timed by the thread's own clock, which other work on the host does not move."""
         carried = self._carried
         allowed_s = _SHARE_OF_A_STEP * max(self._steps_s, default=0) / (1 + (READ in carried.names))
         if not carried.givable or not (surely or min(self._costs_s, default=0) <= allowed_s):
             return {}
+        watch_s = watch()
         began = time.thread_time()
         digests = carried.digests()
-        self._costs_s.append(time.thread_time() - began)
+        self._costs_s.append(watch_s + time.thread_time() - began)
         return digests
 
     def give(self, common: Collection[str]) -> bytes | None:

@@ -21,6 +21,7 @@ from samestep.state.outside.restoring import VERSION, share_of
 from samestep.state.state import State
 from samestep.worker import replay_flag
 from samestep.worker.donor import Donor
+from samestep.worker.first_changes import FirstChanges
 from samestep.worker.function_digests import reached_by
 from samestep.worker.glance import Glance
 from samestep.worker.leaving.signals import handlers_that_ran
@@ -113,6 +114,7 @@ class SelfCheck:
             inputs=own_files().input_texts,
         )
         self._lost, self._rank, self._donor = self._carried.lost, rank, Donor(self._carried)
+        self._first_changes = FirstChanges(self._carried)
         is_older = self.callback is not None and not any(x and x[0] == VERSION for x in saved)
         if is_older and rank == 0 and (share := share_of(saved, rank)):
             words = {x.word for x in (*share.own, *share.common) if not x.is_quiet}
@@ -282,6 +284,7 @@ class SelfCheck:
         names = None if self._names is None else tuple(sorted(self._names))
         if self._carried:
             self._carried.look_if_touched()
+        shown = self._show(surely=go.shows or self._searched)  # This may search.
         saved = self._carried.names if self._carried else ()
         layers = self._state.modes.set_by_loop
         modes = self._state.modes.digests() if layers and computed() else {}
@@ -296,7 +299,7 @@ class SelfCheck:
             saved=saved if now is not None or READ in saved else (),
             modes_set=self._state.modes.were_set(),
             collects=self.collects,
-            shown=self._show(surely=go.shows or self._searched),
+            shown=shown,
             is_late=self._has_run
             and not self._is_taken
             and (READ in saved or bool(self.handed_over)),
@@ -331,12 +334,14 @@ class SelfCheck:
         if self._carried is None or self._size == 1:
             return Shown()
         is_apart = bool(self._carried.givable) and self._runs_apart(self._rank, self._size)
-        return self._donor.show(surely=surely, runs_apart=is_apart)
+        watch = partial(self._first_changes.look, self._rank, self._size)
+        return self._donor.show(surely=surely, runs_apart=is_apart, watch=watch)
 
     def _may_run_apart(self, rank: int, size: int) -> bool:
         """No digest would show such a change if the rank were lost in the pass that made it."""
         assert self._carried is not None
-        return bool(rank and (self._foreseen(rank, size) or self._carried.calls_apart(rank, size)))
+        calls_apart = self._carried.foresight.calls_apart
+        return bool(rank and (self._foreseen(rank, size) or calls_apart(rank, size)))
 
     def _may_keep(self) -> list[str]:
         """A job of one worker goes back to a checkpoint at any loss, unless it has no state."""

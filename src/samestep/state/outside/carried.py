@@ -118,8 +118,8 @@ class Carried:
         self.judged: set[str] = set()  # The last words of all that the last search has named.
         self.results: set[str] = set()  # Unsaved data that the code after the loop names.
         self.lost: dict[str, int] = {}  # What the restore lacked, each up to a step.
-        self._values, self._census, self._modules = values, Census(), frozenset(sys.modules)
-        self._places = common.Places(self._census)
+        self._values, self.census, self._modules = values, Census(), frozenset(sys.modules)
+        self._places = common.Places(self.census)
         self._since, self._chances, self._has_warned = step, 1, False
         self._unsaved_by_last_save: set[str] = set()
         self._program, self._preamble, self._reads = program, preamble, reads
@@ -140,19 +140,19 @@ class Carried:
         roots, covered = find_roots(self._relative, self._held)
         frames = {key: x.value for key, x in roots.items() if type(x.kind) is running.Frame}
         self._waits = [(each.f_code, each.f_lasti) for each in frames.values()]
-        self._census.roots = known = {key: Known((key,), root.kind) for key, root in roots.items()}
+        self.census.roots = known = {key: Known((key,), root.kind) for key, root in roots.items()}
         self._lines = [
             Wait(x.f_code, x.f_lineno, known[key], options_off(x)) for key, x in frames.items()
         ]
-        reached = self._census.take([(roots[x].value, known[x]) for x in roots], sampler, covered)
-        self._links = Links(self._census, reached, [*firsts, *sampler.saved.by_name.values()])
-        self._unseen_by_older = older.unseen(self._waits, self._census) if IS_KNOWN else []
+        reached = self.census.take([(roots[x].value, known[x]) for x in roots], sampler, covered)
+        self._links = Links(self.census, reached, [*firsts, *sampler.saved.by_name.values()])
+        self._unseen_by_older = older.unseen(self._waits, self.census) if IS_KNOWN else []
         self._unseen_by_older += older.never_saved(reached, sampler)
-        self._texts = MadeTexts(self._census, job, inputs)
+        self._texts = MadeTexts(self.census, job, inputs)
         roots = self._add_reached(reached, sampler)
         me = weakref.proxy(self)
         self._judge = Judge(
-            self._census, self._waits, self._first_step, self._effects, handlers, lambda: me.tallies
+            self.census, self._waits, self._first_step, self._effects, handlers, lambda: me.tallies
         )
         modules.ImportWatch(self._note_import)
         self._links.apply(links, roots, sampler.saved)
@@ -175,16 +175,16 @@ class Carried:
         more = find_reached(paths, self._held.values(), sampler.saved)
         self._held = self._held | more
         roots, covered = find_roots(self._relative, self._held)
-        self._census.roots |= {key: Known((key,), kind) for key, kind in more.items()}
-        self._census.take([(roots[x].value, self._census.roots[x]) for x in more], sampler, covered)
+        self.census.roots |= {key: Known((key,), kind) for key, kind in more.items()}
+        self.census.take([(roots[x].value, self.census.roots[x]) for x in more], sampler, covered)
         return roots
 
     def _note_import(self, name: str, module: ModuleType) -> None:
         """Any thread may call it, so it does not read the state."""
         with self._lock:
             saved = Saved({})
-            known = self._census.enter(module, (modules.ROOT, name), saved, is_passage=True)
-            self._census.take_apart(module, known, Sampler(saved))
+            known = self.census.enter(module, (modules.ROOT, name), saved, is_passage=True)
+            self.census.take_apart(module, known, Sampler(saved))
 
     def look(self, *, surely: bool) -> bool:
         """Samples the program's data, at once or ever more seldom. Returns whether it has.
@@ -213,7 +213,7 @@ class Carried:
     def leave_loop(self) -> None:
         """The last checkpoint is then taken while the program runs other code."""
         self._is_touched, self._effects.has_left = False, True
-        for known in self._census.roots.values():
+        for known in self.census.roots.values():
             if isinstance(known.kind, running.Frame):
                 known.kind.has_left = True
 
@@ -230,11 +230,8 @@ class Carried:
 
     def foreseen(self, rank: int, size: int) -> set[str]:
         """The data that this rank may come to keep, with no other rank to tell of it."""
-        names = self._foresight.names(rank, size, self._wanted)
+        names = self.foresight.names(rank, size, self._wanted)
         return {name for name in names if not self._timings.has_number(name)}
-
-    def calls_apart(self, rank: int, size: int) -> bool:
-        return self._foresight.calls_apart(rank, size)
 
     @property
     def givable(self) -> Collection[str]:
@@ -243,7 +240,13 @@ class Carried:
 
     def digests(self) -> dict[str, int]:
         """Of that data as it is now. This makes no search."""
-        return self._places.digests(lambda: find_roots(self._relative, self._held)[0], self._digest)
+        return self._places.digests(self.finder(), self._digest)
+
+    def finder(self) -> Finder:
+        return self._places.finder(lambda: find_roots(self._relative, self._held)[0])
+
+    def search(self, *, compares_all: bool) -> None:
+        self._search(whole=False, compares_all=compares_all)
 
     @cached_property
     def tallies(self) -> tuple[str, ...]:
@@ -251,11 +254,11 @@ class Carried:
         codes = (x for code in self._reads().codes for x in codes_in(code))
         words = {word for code in codes for word in (*code.co_names, *code.co_freevars)}
         held = {each.name[-1] for each in self._held.values() if each.is_advanced_by(words)}
-        return tuple(sorted(self._foresight.tallies() | held))
+        return tuple(sorted(self.foresight.tallies() | held))
 
     @cached_property
-    def _foresight(self) -> Foresight:
-        return Foresight(self._census, self._lines, self._reads().codes)
+    def foresight(self) -> Foresight:
+        return Foresight(self.census, self._lines, self._reads().codes)
 
     def save(self, only: Collection[str] = ()) -> bytes:
         """Compares all of the program's data, and returns what has changed, or `only` these."""
@@ -265,7 +268,7 @@ class Carried:
             labels = {x.label for each in common.by_name(search, only).values() for x in each}
             changes = [each for each in search.changes if each.label in labels]
             return _encoded(Load(0, changes, [], [], self._program))
-        ended = (x for key, x in self._census.roots.items() if key not in roots and x.carried)
+        ended = (x for key, x in self.census.roots.items() if key not in roots and x.carried)
         lacking = search.unsaved | {f"what {str(x.path[0])[:-2]} had" for x in ended}
         changes = search.changes + (self._preamble.record() if self._preamble else [])
         changes += self._judge.place
@@ -294,7 +297,7 @@ class Carried:
         saved = Saved(self._values)
         sampler = Sampler(saved)
         uses = self._judge.uses_results
-        new = partial(Search, self._census, sampler, self._modules, whole=whole, uses_results=uses)
+        new = partial(Search, self.census, sampler, self._modules, whole=whole, uses_results=uses)
         search = new(compares_all=compares_all)
         with self._lock:
             search.run(roots, covered, in_full)
@@ -337,7 +340,7 @@ class Carried:
         """
         own = set[str]()
         parts: dict[str, list[tuple[str, int]]] = defaultdict(list)
-        of_handlers = [x.path for x in self._census.all() if type(x.kind) is Handler]
+        of_handlers = [x.path for x in self.census.all() if type(x.kind) is Handler]
         for change in (x for x in search.changes if not (x.is_quiet or x.name in unsaved)):
             word, item = change.name.rpartition(".")[2], search.items.get(change.label, change.node)
             if self._judge.is_cache(change):
@@ -388,12 +391,12 @@ class Carried:
         """Of all that a checkpoint would hold of it, so it is the same in any process."""
 
         def path_of(value: Any) -> Path | None:
-            return known.path if (known := self._census.find(value, sampler.saved)) else None
+            return known.path if (known := self.census.find(value, sampler.saved)) else None
 
         if type(item) is Elements:
             return sampler.digest(item)  # This makes no copy.
         try:
-            given = sampler, self._modules, self._census
+            given = sampler, self._modules, self.census
             encoder = Encoder(
                 *given, whole=True, is_for_digest=True, timed_keys=self._timings.keys_in(name)
             )
@@ -435,7 +438,7 @@ class Carried:
         if is_of_one:  # One rank agrees with itself on everything.
             share = share.without(made_for_one_rank(share.common))
         self._borrowed = dict.fromkeys(share.borrowed)
-        restore = Restore(self._census, roots, saved, self._first_step.may_bound, self._texts.fit)
+        restore = Restore(self.census, roots, saved, self._first_step.may_bound, self._texts.fit)
         self._of_passes = {x.label for x in (*share.own, *share.common) if not x.is_bodys}
         is_edited = share.program != self._program
         used = set(filter(None, data if share.common else data[rank : rank + 1]))
@@ -446,7 +449,7 @@ class Carried:
             for name in sorted({str(x.path[1]) for x in changes if x.path[0] == modules.ROOT}):
                 modules.import_own(name)
         elif changes:
-            finder = Finder(self._census, roots, saved)
+            finder = Finder(self.census, roots, saved)
             places = places_of_loop(stack_of(roots).frames)
             changes = harmless(changes, finder, saved, places, self._links.is_link, self._declared)
         for each in (x for x in changes if type(x.node) is float and x.key == x.word):

@@ -29,7 +29,8 @@ def by_name(search: Search, names: Collection[str]) -> dict[str, list[Change]]:
         found[change.name].append(change)
     owners = {change.path: name for name, changes in found.items() for change in changes}
     for change in (x for x in search.changes if x.is_quiet and x.label in search.items):
-        is_frame = isinstance(search.owners[change.path][1], running.Frame)
+        kind = search.owners[change.path][1]  # A generator needs its place.
+        is_frame = isinstance(kind, running.Frame) and type(kind) is not running.Generator
         if change.path in owners and not (is_frame or change.first_reading):
             found[owners[change.path]].append(change)
     return dict(sorted(found.items())[:MOST_COMMON])
@@ -71,17 +72,17 @@ class Places:
         frames = ((key, x.value) for key, x in roots.items() if type(x.kind) is running.Frame)
         self._stacks = {key: [x.f_code for x in _stack(frame)] for key, frame in frames}
 
-    def digests(
-        self, roots: Callable[[], dict[str, Root]], digest: Callable[[str, Any, Sampler], int]
-    ) -> dict[str, int]:
-        """The state is not read, so a part of it that the data holds counts by its content."""
-        stack, found = _stack(sys._getframe(1)), {}
+    def finder(self, roots: Callable[[], dict[str, Root]]) -> Finder:
+        stack = _stack(sys._getframe(1))
         frames = {
             key: stack[len(codes) - 1]
             for key, codes in self._stacks.items()
             if len(codes) < len(stack) and all(map(is_, codes, map(attrgetter("f_code"), stack)))
         }
-        finder = _QuickFinder(self._census, frames, roots, self._no_state)
+        return _QuickFinder(self._census, frames, roots, self._no_state)
+
+    def digests(self, finder: Finder, digest: Callable[[str, Any, Sampler], int]) -> dict[str, int]:
+        """The state is not read, so a part of it that the data holds counts by its content."""
 
         def of_part(name: str, path: Path, key: str) -> int:
             owner = finder.value_at(path)
@@ -94,6 +95,7 @@ class Places:
                 item = ABSENT
             return digest_of_scalar(item) or digest(name, item, Sampler(self._no_state))
 
+        found = {}
         for name, parts in self._parts.items():
             with suppress(running.Gone):
                 each = [of_part(name, *part) for part in parts]

@@ -84,8 +84,13 @@ class Foresight:
     def calls_apart(self, rank: int, size: int) -> bool:
         """Whether the loop has a call that could change data, and that only some ranks make."""
         nodes = self._run_apart(self._loops, Runs.ALIKE, rank, size, any_call=True)
-        verbs = (each.func if type(each) is ast.Call else each for each in nodes)
-        return not all(_CHANGING_NO_DATA.fullmatch(ast.unparse(verb)) for verb in verbs)
+        return not all(map(_changes_no_data, nodes))
+
+    def parts(self, rank: int, size: int) -> set[tuple[Known, str]]:
+        """Those that the loop may write to on this rank, whatever the others do."""
+        nodes = self._run_apart(self._loops, Runs.APART, rank, size)
+        written = (x for node in nodes if (owner := self._changed_by(node)) for x in (node, owner))
+        return {part for node in written for part in self._targets.parts(node)}
 
     def tallies(self) -> set[str]:
         return tallies_in(self._source, self._targets, self._bodies)
@@ -191,6 +196,14 @@ class Foresight:
         homes = [scope] if scope else [each for each in self._frames if type(each) is ast.Module]
         kinds = (self._frames[each].kind for each in homes)
         return not any(isinstance(x, running.Frame) and name in x.temporaries for x in kinds)
+
+
+def _changes_no_data(node: ast.AST) -> bool:
+    """`*rows` may use up an iterator, and a `file` may be a buffer."""
+    given = [*node.args, *node.keywords] if type(node) is ast.Call else []
+    verb = ast.unparse(node.func if type(node) is ast.Call else node)
+    is_odd = any(re.match(r"\*|file=(?!sys\.std(out|err)$)", ast.unparse(x)) for x in given)
+    return bool(_CHANGING_NO_DATA.fullmatch(verb)) and not is_odd
 
 
 def _has_attribute(owner: Known, name: str) -> bool:
