@@ -225,6 +225,9 @@ def audit(event, arguments):
     if event in ("os.listdir", "os.scandir") and str(arguments[0]).endswith("/shared"):
         os.close(os.open("listed", os.O_CREAT))
 sys.addaudithook(audit)
+if "agent" in sys.orig_argv:  # It keeps listing, as one does that lacks the newest checkpoint.
+    from samestep.agent.disk import BackgroundDisk
+    BackgroundDisk.note_newest = lambda *_: None
 """
 
 
