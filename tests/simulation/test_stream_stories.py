@@ -159,10 +159,12 @@ def test_a_donor_leaves_its_run_and_no_copy_lies_beside_gradients(balance, bug):
     pytest.fail("no seed caught the bug")
 
 
-def test_a_program_that_waits_with_slots_still_to_end_does_not_deadlock():
-    assert not finish(begin(balance=True, withholds=0.05))
+@pytest.mark.parametrize("share", [0.02, 0.05])
+def test_a_program_that_waits_with_slots_still_to_end_does_not_deadlock(share):
+    assert not finish(job := begin(balance=True, withholds=share))
+    assert job.world.events["slot withheld in a wait"]
     with plant(Gate._withholds, "return owes or", "return"), pytest.raises(AssertionError):
-        assert not finish(begin(balance=True, withholds=0.05))
+        assert not finish(begin(balance=True, withholds=share))
 
 
 @pytest.mark.parametrize("balance", [False, True])

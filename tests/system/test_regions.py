@@ -53,6 +53,17 @@ def test_a_size_that_is_held_into_the_next_step_gets_a_second_region_for_good(re
     assert held is not None and len(regions) == 3
 
 
+@pytest.mark.parametrize(("limit", "left"), [(64 * 10 * PAGE, 3), (64 * 9 * PAGE, 1)])
+def test_a_trim_drops_idle_regions_only_if_they_are_large(regions, monkeypatch, limit, left):
+    monkeypatch.setattr(memory, "memory_limit", lambda: limit)
+    pool = Pool()
+    lent = [pool.allocate(5 * PAGE) for _ in range(3)]
+    del lent[1:]
+    pool.trim()
+    assert sum(each() is not None for each in regions) == left
+    assert regions[0]() is region_of(lent[0])
+
+
 def test_what_the_program_keeps_gives_up_its_descriptor_and_is_never_lent_again():
     pool = Pool()
     kept = pool.allocate(5 * PAGE, exposed=True)
