@@ -52,7 +52,19 @@ python benchmarks/losses.py 48 --every 10 5 --seed 11
 python benchmarks/losses.py 48 --every 27 --burst 6 --slowest 1.5 --pauses 10 --seed 21
 ```
 
-These ran on four cores that other work often filled, 80 s for each rate, and not in turn. Every sum was right.
+On 32 idle cores, 0.6.0 and this code ran in turn, on seeds 401, 402 and 403. Each run lasted 60 s, with the four pools side by side. This code also has changes and entrants. Every sum was right.
+
+| | 0.6.0: share of the calm rate, % | Slots that survivors repeated | Now: share | Slots | Aim |
+| --- | --- | --- | --- | --- | --- |
+| A loss every 10 s | 42, 64, 60 | 646, 371, 122 | 78, 81, 78 | 15, 4, 5 | 80 |
+| Every 5 s | 17, 43, 46 | 1,763, 975, 1,017 | 68, 73, 77 | 18, 7, 9 | 65 |
+| Six every 30 s, unequal machines, and pauses | 67, 64, 72 | 10, 636, 17 | 67, 78, 75 | 28, 10, 21 | |
+| A kill every 5 s, with a vector of 2 MiB | 53, 63, 68 | 1,361, 1,393, 999 | 79, 79, 75 | 11, 8, 390 | |
+
+So the aim at 10 s is missed by two points on two seeds, and bursts gain little. The 390 slots are about one step, and are not explained.
+Only the runs with pauses covered a live machine: two of six pauses in each, where 0.6.0 covered up to two.
+
+Earlier runs had four cores that other work often filled, 80 s for each rate, and were not in turn:
 
 | Share of the calm rate | 0.6.0 | With dealings | Aim |
 | --- | --- | --- | --- |
