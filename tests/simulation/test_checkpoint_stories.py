@@ -188,6 +188,16 @@ def test_a_slow_write_outlasts_the_cover_for_a_late_machine():
     assert world.run(20, lambda: step in history.checkpoints)
 
 
+def test_a_slow_write_outlasts_a_view():
+    job, step = writing_slowly()
+    world, history = job.world, job.referee.history
+    view = history.view.number
+    job.agents()[0].local_workers[0].crash()
+    assert world.run(3, lambda: history.view.number > view)
+    assert step not in history.checkpoints
+    assert world.run(20, lambda: step in history.checkpoints)
+
+
 def drifting(workers, **options):
     """A job at step 20 whose states are not due for a comparison before step 64."""
     job = new_job(workers=workers, checkpoint_every_s=300.0, steps=70, **options)
