@@ -6,6 +6,8 @@ the step that this machine voted for is in the ledger, and only then do the work
 has passed under another dealing than this machine's vote, the machine follows instead.
 """
 
+from typing import NamedTuple
+
 from samestep.core.entries import NextView, StateSource, View
 from samestep.core.messages.agents import (
     Action,
@@ -30,13 +32,20 @@ from samestep.protocol.member.heartbeats import Heartbeats
 from samestep.protocol.member.steps import Steps
 
 
+class _Try(NamedTuple):
+    step: int = -1
+    dealing: int = 0
+    agents: frozenset[int] = frozenset()  # Those that owe it a proof.
+    results: int = 0  # How many the step had before it. Those are sound.
+
+
 class Directives:
     def __init__(self, context: Context, heartbeats: Heartbeats, steps: Steps) -> None:
         self._context, self._port = context, context.port
         self._heartbeats, self._steps = heartbeats, steps
         self._has_served = False  # A spare deletes nothing: its folders may be another job's.
         self._voids = 0  # The most that it has heard of. See `Directive`.
-        self._unproven = -1, set[int]()  # An open step, and the machines that owe it a proof.
+        self._unproven = _Try()
 
     def receive(self, message: FromLeader) -> None:
         context = self._context
@@ -116,7 +125,8 @@ class Directives:
         elif is_dealt_again:
             self._steps.deal_again()
         self._heartbeats.forget_links_to(directive.following)
-        if self._has_lost_unproven(directive) or directive.void or directive.voids > self._voids:
+        if self._may_be_spoilt(directive) or directive.void or directive.voids > self._voids:
+            self._unproven = self._unproven._replace(results=0)
             self._voids = max(self._voids, directive.voids)
             self._steps.void()
         self._steps.advance()
@@ -136,18 +146,26 @@ class Directives:
             self._steps.commit(attempt, replayed=self._context.directive.replayed)
             self._heartbeats.enlisted = True
 
-    def _has_lost_unproven(self, directive: Directive) -> bool:
-        """Such a machine may have spoilt this step's sums, and no leader need know of that."""
-        view, (step, agents) = self._context.view, self._unproven
+    def _may_be_spoilt(self, directive: Directive) -> bool:
+        """A machine that owes a proof may have spoilt this step's sums, and no leader need know.
+
+        The next try then gives other sums, if that machine is gone from it or has other slots.
+        """
+        view, last, results = self._context.view, self._unproven, self._steps.results
         if view is None:
             return False
         at_work = (each.id for each in contributors(view, directive.following))
-        is_lost = step == self._context.step and not agents.issubset(at_work)
-        if directive.action is Action.RUN and directive.witness is not None:
-            self._unproven = directive.step, {*view.needy, *view.behind} - {*directive.following}
-        elif is_lost or directive.step > step:
-            self._unproven = -1, set()
-        return is_lost and self._steps.has_results
+        is_open, runs = last.step == self._context.step, directive.action is Action.RUN
+        is_lost = is_open and not last.agents.issubset(at_work)
+        is_new = (directive.step, directive.dealing) != (last.step, last.dealing)
+        is_dealt_again = is_open and runs and is_new and bool(last.agents)
+        if runs and directive.witness is not None:
+            owing = frozenset((*view.needy, *view.behind)).difference(directive.following)
+            before = results if is_new else last.results
+            self._unproven = _Try(directive.step, directive.dealing, owing, before)
+        elif is_lost or is_dealt_again or directive.step > last.step:
+            self._unproven = _Try()
+        return (is_lost and results > 0) or (is_dealt_again and results > last.results)
 
     def _relay(self, directive: Directive) -> None:
         """The first machine of each voting team passes directives on to the rest of its team."""

@@ -96,8 +96,9 @@ class Steps:
             self._heartbeats.send()
 
     @property
-    def has_results(self) -> bool:
-        return bool(self._earlier)
+    def results(self) -> int:
+        """How many this step has had, in any attempt."""
+        return len(self._earlier)
 
     def void(self) -> None:
         """An odd machine had a part in this step's results, which bodies may have used."""
