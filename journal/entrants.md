@@ -88,6 +88,7 @@ The start itself is short. The cost was the two steps of following after it, and
 - A pool of two grew to four. Its step was rightly longer than the usual one, the entrants ended early, and an old machine was covered as late. An entry's step may now take as long as the last.
 - The pause for an overdue checkpoint ends in a view, which made each untrusted machine a follower again. That made the checkpoint overdue again, and a real pool stayed at two machines of seven. No test of either change alone had shown it.
 - With covers that need no view, a late entrant was covered twice, and the leader failed an assertion.
+- [An entrant with other bits stopped the job](bugs/odd-entrant-beside-a-cover.md), if its step was dealt again.
 - No random seed was seen to catch an entrant that supplies its step, since followers prefer older machines. A story does.
 
 ## Not built

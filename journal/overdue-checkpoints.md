@@ -36,6 +36,9 @@ With 128 machines and another seed, the longest were 100 s and 104 s at those tw
 The first row also lacks dealings, so it does not show this change by itself. `test_overdue_stories.py` does: with the rule planted away, the same job misses the bound.
 The run with pauses made 128 steps, and the one without 142. Other changes landed between those two runs, and the gap was not explained. Over their first 200 s they made 68 and 70.
 
+An independent test ran the workload that the first design had failed: ten machines, a loss every 1 s and a period of 16 s, on two seeds. Unwarned, the longest waits were 23 s and 22 s, and a story now has that.
+With notices of 0.3 s they were 24.6 s and 21 s, so **one misses the bound of 24 s.** A step there took up to 7 s, so the period was not several steps long.
+
 **The cost.** A machine that has been silent for two heartbeats is dropped in a pause, though it might have come back. It then starts again, and the log names its lost passes.
 
 A follower whose worker hangs is not waited for, so it puts the checkpoint off until that worker is replaced.

@@ -18,9 +18,9 @@ from .world import World
 PERIOD_S = 20
 
 
-def waits_under_churn(seed, every_s, notice_s):
+def waits_under_churn(seed, every_s, notice_s, period_s=PERIOD_S):
     """The times between two checkpoints that a resume could use."""
-    policy = Policy(10, 2, machine_timeout_s=1.5, checkpoint_every_s=PERIOD_S, pool=True)
+    policy = Policy(10, 2, machine_timeout_s=1.5, checkpoint_every_s=period_s, pool=True)
     sizes = {"workers": [1] * 10, "steps": 10_000, "slots": 20, "compute_s": 0.25}
     world = World(seed)
     job = Job(world, coordinators=1, policy=replace(policy, self_test=False, audit=0), **sizes)
@@ -59,6 +59,13 @@ def test_churn_puts_a_checkpoint_off_by_half_its_period_at_most(seed, notice_s):
 
 
 @pytest.mark.slow
-def test_that_story_fails_if_nothing_is_done_for_an_overdue_checkpoint():
+@pytest.mark.parametrize("seed", range(2))
+def test_so_does_the_loss_of_a_tenth_of_the_pool_in_each_step(seed):
+    with in_blocks():
+        assert max(waits_under_churn(seed, 1, 0, period_s=16)) < 1.5 * 16
+
+
+@pytest.mark.slow
+def test_the_first_story_fails_if_nothing_is_done_for_an_overdue_checkpoint():
     with in_blocks(), plant(overdue.clear_the_way, wrappers.gives(False)):
         assert max(waits_under_churn(0, 2, 0)) > 1.5 * PERIOD_S
