@@ -96,10 +96,11 @@ def large_target(pool, placement, stock=(), *, rounds=True):
 
 @pytest.mark.parametrize("rounds", [False, True])
 def test_the_large_target_fits_at_every_size(rounds):
+    memory = int(15.6 * 2**30)  # A little less than its machines have.
     for machines in range(15, 33):
-        pool = [Machine(at, "", 1, "", memory=MEMORY) for at in range(machines)]
+        pool = [Machine(at, "", 1, "", memory=memory) for at in range(machines)]
         budget, held = large_target(pool, place(dict(enumerate(pool)), 3, LENGTHS), rounds=rounds)
-        assert held < MEMORY - 2 * 2**30
+        assert held < memory - 2 * 2**30
         assert budget.width == 4 or not rounds or machines < 22
 
 
