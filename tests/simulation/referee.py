@@ -76,7 +76,7 @@ class Referee:
         self._applied = {}
         self._began = {}  # The last step whose body each worker has begun.
         self._finishers = set()
-        self._reached = 0  # The last committed step that all had come to when the job went back.
+        self._late = set()  # The checkpoints that were open, and rightly, when the job went back.
         self._finished_at = None  # A paused worker may hear of it while the others replay.
 
     @property
@@ -100,7 +100,7 @@ class Referee:
                 self._require_enrolled(entry)
                 self.passes.viewed(entry)
                 if history.view and entry.source is not StateSource.LIVE:
-                    self._reached = max(self._reached, min(self._slowest()[0], history.cursor - 1))
+                    self._note_late_checkpoints()
                 self._world.events[f"View from {entry.source.name}"] += 1
                 self._world.events["lone survivor ahead"] += bool(entry.ahead)
                 self._world.events["slow machine swapped"] += "stayed slow" in entry.reason
@@ -319,7 +319,14 @@ class Referee:
         Its files may be finished only after the job has gone back.
         """
         reached, who = self._slowest()
-        require(max(reached, self._reached) >= step, f"checkpoint {step} passed {who} by")
+        require(reached >= step or step in self._late, f"checkpoint {step} passed {who} by")
+        self._late.discard(step)
+
+    def _note_late_checkpoints(self):
+        leaders = (each.leader for each in self._job.ledger.running() if each.leader)
+        begun = {each.term.checkpoint_schedule.step for each in leaders} - {None}
+        reached = min(self._slowest()[0], self.history.cursor - 1)
+        self._late = {step for step in begun if step <= reached or step in self._late}
 
     def _slowest(self):
         """The step up to which all of the view have run their passes, and who has run no more."""
