@@ -4,27 +4,94 @@ The aim is committed steps an hour, faults included. The known wrong results cam
 
 ## The goals
 
-No speed work is merged yet, and the fixes have [cost some steps under churn](#what-the-fixes-cost).
+The donors, the large step and the handling of churn are merged. **None has run on real machines,** since the one-host aims that come first are not all met.
+Lists of three are runs in turn with 17ffeaaf, on 32 idle cores.
 
-| Goal | Aim | Now |
+| Goal | Aim | 0.6.0 | Now |
+| --- | --- | --- | --- |
+| [A plain step of the large stand-in](large-step.md) | 48 s | 62.5, 61.3, 60.8 | **Missed:** 50.7, 50.4, 50.2 |
+| The same, with the target's real load on the cores | | 73.9, 70.3, 68.0 | 60.7, 60.3, 59.4 |
+| [48 agents, a loss every 10 s](dealing-again.md) | 80% | 42, 64, 60 | **Missed:** 78, 81, 78 |
+| Every 5 s | 65% | 17, 43, 46 | Met: 68, 73, 77 |
+| `churn.py`, unsharded: steps, seeds 521 to 523 | 80%, and over torchft's 63, 62, 60 | 47, 57, 60 | **Missed:** 59, 63, 67, which is 70%, 75% and 79% |
+| `churn.py`, sharded | The same | 56, 56, 57 | **Missed:** 58, 57, 59, which is 70% to 71%, and within noise |
+| [An ordinary script under churn](donors.md), beside the tuned one | 95% | Not run | 96.8% and 97.7%, in single runs on a busy host, without `balance`, and before the last fixes |
+| [A quarter lost with the leader, and one more](changes.md) | Two steps and an election | | 1.5 to 2.2 steps, simulated |
+| The busiest link, with one machine in 64 missing | 2.2 vectors | 2.93 | **Missed:** 2.45, counted |
+| [A machine with a third of the link](slow-links.md) | A tenth of a step | | **Missed:** a sixth in four runs, and no gain in two |
+| [Two hosts of a pool's own coordinators are lost](pool-coordinators.md) | Shorter | 52 s, just before the change | 29 to 32 s, on a busy host |
+| The large target on real machines: calm; its bad hour | 75; 50 steps | 45, or 30 [on busy hosts](where-the-time-goes.md); 18 | Not run |
+| A real pool of 128 under churn | 85% and 60% | 70% and 17% | Not run |
+| CI | 15 minutes | | **Missed.** Its tests take 40,000 s of CPU time, which is 21 minutes of 32 cores |
+| The README; the manual | 800 words; 20,000 | | Met; not begun |
+
+## The three redesigns
+
+| Work | Built | Not built |
 | --- | --- | --- |
-| The large target, without faults | 75 steps an hour | 30 for 0.6.0 [on busy hosts](where-the-time-goes.md), where an earlier run made 45 |
-| The wide target, without faults | Twice the limit | 3.0 times, for 0.6.0, in that same cluster |
-| The large target's bad hour; a pool of 128 under churn | 50 steps; 85% and 60% | Not run again: 18; 70% and 17% |
-| CI | 15 minutes | Missed: 31 minutes, beside other work. In a busier run its tests took 42,600 s of CPU time, which is 22 minutes of 32 cores. It has not run on an idle machine |
-| The README; the manual | 800 words; 20,000 | Met; not begun |
+| Donors | [Equal data from a live worker](donors.md), also in replays and for data that the step function reads | A Trainer's shared evaluation, and the other gaps of speed. A Trainer script that reads its callback's attributes after training still replays |
+| The large step | [Differences and the coder](large-step.md), [the arena](arena.md), [one budget](one-budget.md), [owners by link](slow-links.md), [lent weights](lent-weights.md), [one decoding](decoding-once.md), [the tail's threads](tail-on-all-cores.md) | One copy of the weights for several workers. Partial sums that outlive an attempt. The comparison with FSDP2 |
+| Churn | [Roles](roles-and-dealings.md), [dealings](dealing-again.md), [changes](changes.md), [entrants](entrants.md), [overdue checkpoints](overdue-checkpoints.md), [no polling of the store](pool-coordinators.md) | One admission: members still read `behind` and `needy`. A cover in a step that saves still ends the view. `counts`, `loads` and placements still grow as the square. A hung worker without `balance` |
 
-## What is begun, and not merged
+The source grew by about 4,300 lines, and less was deleted than the designs listed. The tail's threads, the lasting links and the changes have shown no gain in steps by themselves.
 
-Each has a design with its next steps, and a patch that `git am` applies. None has met the whole suite or an independent test.
+**A hung worker without `balance`** was left, by argument. The quick remedy is to replace a worker that idles, but a step function may rightly wait for a server, and a run without faults is promised no restart. A pause by signal would be a safe first case.
 
-| Work | Design | Patch |
+### What they made worse
+
+- **A job can hang at its end.** See [the bug](bugs/a-restarted-machine-never-enters.md), which the last CI found. It is open.
+- **A wider silent loss.** If a library's function or a callback first changes data on one rank alone, and that rank dies before a search, the change is lost. In 0.6.0 that held only for loops with no carried data, since a counter made every loss a replay.
+  The aim was a limit of one pass. That holds for writes that the loop's source shows, [after a fix](bugs/a-first-change-waits-for-a-search.md), and not for these. It comes first in the work that remains.
+- **Memory.** The stand-in's peak rose from 1.47 to 1.55 GiB, before a last fix. Small machines still pass their stated memory: 2.60 GiB of 2.56, and 856 MiB of 800, where 0.6.0 took 923. With 20 or 21 machines the large target now adds two slots at once, not four.
+- The main job may be a little slower. With 8 workers and 4 KiB, four runs in turn took 6.9, 6.0, 6.1 and 5.9 ms, for 6.5, 5.6, 5.5 and 6.1. With 64 MiB they took 46.0, 43.2, 43.9 and 42.2, for 43.9, 41.1, 43.9 and 44.5.
+  An earlier set on a noisy host had 16.4, 26.1 and 5.8 ms for 8.0, 12.5 and 6.4.
+- A large buffer that the forward pass changes costs a retry at a worker's first donation.
+- A replay takes machines in, so it can meet more faulty ones. Three at once halted a job with exit 4.
+- The bound on an overdue checkpoint is missed in one simulated seed (24.6 s for 24), which has no test. One sharded pool under constant churn saved nothing for 40 s, untraced.
+
+### Their independent tests
+
+| Of | What ran | Finds |
 | --- | --- | --- |
-| Donors for ordinary scripts | [donors.md](donors.md) | `experiments/donors.patch` |
-| The large step | [large-step.md](large-step.md) | `experiments/large-step.patch` |
-| Roles and dealings | [roles-and-dealings.md](roles-and-dealings.md) | `experiments/roles.patch` |
+| Donors | 30 scripts through arrivals, notices and losses, of which 8 ran again after the last fix. About 2,700 seeds | Three ways to a wrong value, all new and mended: [a late checkpoint](bugs/a-late-checkpoint-vouches-for-a-copy.md), a rank's first change, and `print` to a buffer. Two needless replays |
+| Churn | 25 runs with overlapping faults | No wrong value or hang. [A faulty newcomer beside a cover](bugs/odd-entrant-beside-a-cover.md) halted the job, which is mended |
+| The large step | 14 runs with 75 faults on capped links, and 14 without, beside 0.6.0 | None. Faults were timed at random, so no phase is known to have been hit. Compiled models, stores and zones were not tried |
 
-The real machines add one lesson to those designs. Everybody waits for the few whose hosts take a third of their time, since those own as many pieces as the rest. So ownership must follow the link's speed, which the model of even links ranked last.
+### The check of the promises
+
+An independent check recorded jobs under overlapping kills, pauses, cuts, notices, arrivals and lost leaders, and compared them with serial NumPy. Most were pools, with and without `balance`, shards, carried data and their own coordinators.
+
+| | First pass | Last pass |
+| --- | --- | --- |
+| Commits | 2cac8b3e, 155fb169 | 33fa9d26 |
+| Jobs | 24 | 12 |
+| Faults | 519 | 310 |
+| Records | 146,495 | 68,582 |
+| Wrong values | 0 | 0 |
+
+Six more jobs ran under earlier recorders. A control with `--recover lossy` was caught.
+
+Two runs of the last pass failed a check about time:
+
+- `tests.promises.pool --seed 9321 --only notices` broke `smooth` twice. A late newcomer began a step again; 0.6.0 also broke that rule at arrivals. And a drain restarted the new rank 0, whose proof repeated a slot, as it did not in 0.6.0. The rule does not yet allow for that stated change.
+- A sharded newcomer that was paused as it entered had no slot for 110 steps. The busiest worker had three slots either way, so that probably cost nothing. That job's end was not checked.
+
+All ran on one host, with small states. Coded differences, stores, faulty machines and the cost of a fault were not checked.
+
+### Tests and CI
+
+**Changed tests** had a second reader. Two had been eased, and are restored: the churn of the overdue checkpoints' story, and the memory in the budget's test.
+The referee had come to excuse every checkpoint of a replay. It now excuses only one that was open when the job went back, and that last change has had no second reader.
+Still narrower: the long list's test no longer kills near a search, and only random seeds give a follower a checkpoint's snapshot.
+
+The whole CI ran three times, beside other work. On the three patches it had one failure and a clash of file names. At d4a3786b it had ten failures, and each led to a change of a test or of the referee. At 33fa9d26, the last source, it found the hang.
+
+### Next
+
+1. Close the wider loss, or make such ranks keepers again. Then the hang.
+2. Find the stand-in's last 2.4 s. Its CPU time in user mode rose from 68 to 82 s a step. Then 32 and 15 real machines, where fresh pages and slow hosts cost most.
+3. Cover within a step that saves. Then the real pool of 128.
+4. The bad hour: sums that outlive an attempt, and saves that count at once.
 
 ## Wrong results and lost commits
 
@@ -32,10 +99,10 @@ Each bug has its file in [`bugs/`](bugs). [A ratchet](ratchet.md) holds the corp
 
 | Outcome | Bugs |
 | --- | --- |
-| Mended | Commits that an earlier list of hosts dropped, and most of the new form with a reused address; an edited small input; a spoilt export; a newcomer's doubt, a suspect's own review and its metrics; a lost pass that counted as replayed; a stale rank; the self-test's clean-up; a library's object by another name; [data that began beside a follower](bugs/data-begun-beside-a-follower-is-lost.md), which was new |
+| Mended | Commits that an earlier list of hosts dropped, and the new form with a reused address; an edited small input; a spoilt export; a newcomer's doubt, a suspect's own review and its metrics; a lost pass that counted as replayed; a stale rank; the self-test's clean-up; a library's object by another name; [data that began beside a follower](bugs/data-begun-beside-a-follower-is-lost.md), which was new |
 | Refused by name | `SyncBatchNorm` and guarded collectives; a forgotten optimizer; an audit that the program prevents; a fork at an unrecorded step, since a digest in each commit cost 2.5% to 7% of a step; a hidden skip of the loop; a view of objects; a shared item; a listed path |
 | Narrowed, and still wrong with no error | An expert's count that is never cleared; a guarded call; a cached path in native code; what an earlier release never saved; a path from `rank + 1`; a library's object in a container of over 1,000 items. [The known issues](../docs/known-issues.md) has each |
-| New, and open | Two forms of [the reused address](bugs/reused-address-drops-commits.md) still lose commits, though a sign exists, and two more leave none |
+| New, and a limit | Two forms of [the reused address](bugs/reused-address-drops-commits.md) lose commits and leave no sign. All that leave one are mended |
 | Limits of the contract, stated in the manual and not fixed | Thirteen |
 
 **One stop became a limit.** A retry that gives other bits now goes on trial, as a faulty machine needs. An independent test showed the price: a step function that reads a file which appears at the crash exited 4, and now ends with that file's result and a line in the log.
@@ -60,7 +127,7 @@ a failed restart or hung pass in a pool, the wrong MTU, the turned-away pod, and
 | `test_what_it_left_out_is_named_unless_it_is_a_sink` | It failed once outside CI, and is not traced |
 | Seeds 1646 of `hardware` and 695 of `survivors` | Beyond the tested range. The first meets a stated limit of audits, and the second looks like too strict a referee |
 
-## Independent tests
+## Independent tests of the fixes
 
 | Of | What ran | Finds |
 | --- | --- | --- |
@@ -106,7 +173,7 @@ The new medians lie within the old ranges. **Under churn the fixes cost steps.**
 | Sharded, 411 | 55, 49, 57 | 50, 54, 56 |
 | Sharded, 412 | 59, 56, 60 | 54, 56, 56 |
 
-That is 8% fewer unsharded and 3% fewer sharded, though only the second row's ranges lie apart. The cause is not traced. We suspect the restart of each new rank 0, and the sharded job's handling of it was mended after these runs.
+That is 8% fewer unsharded and 3% fewer sharded, though only the second row's ranges lie apart. We suspected the restart of each new rank 0. The simulator later confirmed that, and [entrants](entrants.md) removed its cost there.
 
 Single runs on a busy host show larger costs elsewhere. A logger lags by 33 steps for 3, with 24 MiB of state on three machines. 400 steps beside 900 sparse matrices take 11.3 s of CPU time for 3.6 s.
 And the loss of rank 0 now costs two workers' states. Giving that rank to a worker that has no state yet would spare one.
