@@ -39,6 +39,7 @@ The source grew by about 4,300 lines, and less was deleted than the designs list
 
 ### What they made worse
 
+- **A slot can go unaudited** under `--audit 1` with `balance`. [The bug](bugs/a-cover-leaves-a-slot-unaudited.md) has a patch, which is not applied, so one test of the CI fails.
 - **A job can hang at its end.** See [the bug](bugs/a-restarted-machine-never-enters.md), which the last CI found. It is open.
 - **A wider silent loss.** If a library's function or a callback first changes data on one rank alone, and that rank dies before a search, the change is lost. In 0.6.0 that held only for loops with no carried data, since a counter made every loss a replay.
   The aim was a limit of one pass. That holds for writes that the loop's source shows, [after a fix](bugs/a-first-change-waits-for-a-search.md), and not for these. It comes first in the work that remains.
@@ -84,11 +85,11 @@ All ran on one host, with small states. Coded differences, stores, faulty machin
 The referee had come to excuse every checkpoint of a replay. It now excuses only one that was open when the job went back, and that last change has had no second reader.
 Still narrower: the long list's test no longer kills near a search, and only random seeds give a follower a checkpoint's snapshot.
 
-The whole CI ran three times, beside other work. On the three patches it had one failure and a clash of file names. At d4a3786b it had ten failures, and each led to a change of a test or of the referee. At 33fa9d26, the last source, it found the hang.
+The whole CI ran three times, beside other work. On the three patches it had one failure and a clash of file names. At d4a3786b it had ten failures, and each led to a change of a test or of the referee. At 33fa9d26, the last source, it found the hang, and the simulator's tests found the unaudited slot.
 
 ### Next
 
-1. Close the wider loss, or make such ranks keepers again. Then the hang.
+1. Apply the audit's patch. Close the wider loss, or make such ranks keepers again. Then the hang.
 2. Find the stand-in's last 2.4 s. Its CPU time in user mode rose from 68 to 82 s a step. Then 32 and 15 real machines, where fresh pages and slow hosts cost most.
 3. Cover within a step that saves. Then the real pool of 128.
 4. The bad hour: sums that outlive an attempt, and saves that count at once.
