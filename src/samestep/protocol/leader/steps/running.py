@@ -248,6 +248,8 @@ class Running:
         self._cover.end_recall()
         if term.directive.action is not Action.RUN or term.directive.save or term.stop_requested:
             return EndOfView(reason, planned=True)
+        if term.directive.audit and term.directive.audit.is_whole:  # Its duties follow the slots.
+            return EndOfView(reason, planned=True)
         for agent in agents:
             self._cover.roles.cover(agent)
         self._agreement.put_off(agents)
