@@ -160,6 +160,7 @@ class Audits:
             slots = self._opinions(tally).values()
             passed = Counter(map(verdicts.has_passed, slots))
             assert all(verdicts.first_difference(each) is None for each in slots)
+            assert not (audit.is_whole and any(map(verdicts.is_self_audited, slots)))
             audited = replace(audited, passed=tuple(passed[each] for each in machines))
         if audit.repeats and not self._has_warned and (names := _handed_over(tally)):
             self._has_warned = True

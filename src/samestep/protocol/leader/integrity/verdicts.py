@@ -50,6 +50,12 @@ def has_passed(said: Sequence[Said]) -> Machine | None:
     return holder if 2 * compared >= given else None
 
 
+def is_self_audited(said: Sequence[Said]) -> bool:
+    """Whether the slot's holder has repeated it, in the place of another machine."""
+    holders = {machine for machine, opinion in said if opinion.is_own}
+    return any(machine in holders for machine, opinion in said if not opinion.is_own)
+
+
 def unchecked(slots: dict[int, list[Said]], *, is_by_step: bool) -> list[int]:
     """The slots that were repeated to no avail, since nothing of their two runs could be compared.
 
