@@ -1,12 +1,16 @@
-# A restarted machine never got the state, and the job hung at its end (open)
+# A restarted machine never got the state, and the job hung at its end
 
-**Found by** the CI at 33fa9d26, in `test_under_train_a_donor_a_newcomer_or_a_stand_in_dies[computing-machine]`. That test had passed at d4a3786b, so it depends on timing or on a later change.
+**Found by** the CI at 33fa9d26, in `test_under_train_a_donor_a_newcomer_or_a_stand_in_dies[computing-machine]`.
 
-**How it shows.** A job with `balance` has three machines of two workers. The second is restarted in step 10, and rank 0's in step 12. The others cover for both.
-The second machine's new workers restore the state at step 33. Those of rank 0's machine start at the same moment, and never restore it.
-All 60 steps are committed. Then two workers give their state three times each, nobody takes it, and the job is still running when the test gives up. `status` names no follower and no wait. No value is wrong.
+**How it showed.** Two of three machines restarted within a second. One had the state at step 33, and the other never did. All 60 steps were committed, and the job then waited for it.
 
-**Cause.** Not traced. The two machines came within a second of each other, so an [entry](../entrants.md) that is overtaken is a suspect.
-An independent check saw something like it: a sharded newcomer that was paused as it entered had no slot for 110 steps.
+**Cause.** The logs had one donation for two askers, so the two formed a chain: the donor told the first to take the state from itself, and the second to take it from the first.
+The second's request reached the first before the donor's word did. On that word a follower dropped whatever it had under the state's label, and so the request too.
+The second would have asked again after `--machine-timeout`, which that test sets to 600 s. With the default it cost 10 s, so no seed of the simulator had failed.
 
-**Test.** That one, which is unchanged and can fail again. There is no test that always shows it.
+**Fix.** The follower withdraws its old copy, and keeps the peers that wait for it (`Swarm.withdraw`). A shorter time-out would only have hidden this.
+
+**Wrong guess.** The first suspect was an [entry](../entrants.md) that is overtaken. Neither machine was an entrant.
+
+**Test.** `test_two_machines_that_restart_together_both_get_the_state` delays the donor's word by 10 ms, and its job stood still before the fix.
+In every scenario the simulator now requires that a request for the state is met without a time-out, unless a fault strikes meanwhile (`tests/simulation/state_waits.py`).

@@ -53,6 +53,7 @@ _CAUGHT_BY_STORIES = {
     *("an unchecked proof", "a new worker needs no proof", "a shrink forgives the replay"),
     *("the newest agent's options", "a piece changes while it is saved"),
     "an entrant supplies the step whose pass it missed",
+    "a follower forgets who has asked it for the state",
     *("a new leader drops a change", "another set is heard"),
 }
 PLANTED = {

@@ -3,6 +3,7 @@
 from unittest.mock import patch
 
 from samestep.protocol.leader.membership.entrants import Entrants
+from samestep.protocol.member.following.fetcher import Fetcher
 from samestep.protocol.member.following.supplier import Supplier
 
 from . import churn, donors, job
@@ -21,6 +22,11 @@ def simulate(world):
 
 
 BUGS = {
+    "a follower forgets who has asked it for the state": (
+        Fetcher._get_state,
+        "swarm.withdraw(label)",
+        "swarm.drop(label)",
+    ),
     "an entrant supplies the step whose pass it missed": (
         Supplier.keep,
         "x.since == step",

@@ -41,6 +41,7 @@ class Caller(Agent):
     def to_peer(self, machine, message, payload=None):
         if (self.address, machine.address) in self.job.damaging and payload is not None:
             self.world.events["damaged payload"] += bool(len(payload))
+            self.world.disturb()
             payload = payload.copy()
             payload[:1] ^= 1
         super().to_peer(machine, message, payload)

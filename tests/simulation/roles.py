@@ -22,6 +22,7 @@ from samestep.protocol.member.member import Member
 from samestep.protocol.member.reduction import Garbled, Reduction
 
 from .ledger import Coordinator
+from .state_waits import StateWait
 from .worker import Worker
 from .world import Process, require
 
@@ -52,6 +53,7 @@ class Agent(Process):
         self.written = {}  # By step, the shares of the update that its workers have written.
         self.data = DataPath(self)
         self.member = Member(self, self.machine, job.policy, 0 if job.by_hand else job.run)
+        self._state_wait = StateWait(self)
         job.addresses_by_id[self.machine.id] = self.address
         self.after(0, self.member.heartbeats.send)
         self.after(_TICK_S * self.world.random.random(), self._tick)
@@ -63,6 +65,7 @@ class Agent(Process):
 
     def receive(self, _sender, message, recipient, payload=None, lost=lambda: None):
         if recipient != self.machine.id:
+            self.world.disturb()
             lost()
         elif isinstance(message, FromLeader):
             self.member.from_leader(message)
@@ -87,6 +90,7 @@ class Agent(Process):
         self.after(self.job.policy.heartbeat_s / 2, self._tick)
         self.member.tick()
         self._check_nobody_is_forgotten()
+        self._state_wait.check()
 
     def _check_nobody_is_forgotten(self):
         """A deadline would end such a wait, so the job's result alone does not show it."""
@@ -152,6 +156,8 @@ class Agent(Process):
         self._note_vote()
         if isinstance(message, Fetch) and message.step is not None:
             self.job.referee.following(self.member.context.local_workers.present)
+        elif isinstance(message, Fetch):
+            self._state_wait.check()
         if isinstance(message, Piece):
             self.job.referee.supplied(self, machine, message)
         self.world.events["state for a follower"] += isinstance(message, Fetch) and not message.step

@@ -1,6 +1,7 @@
 """A machine that is ready has slots in the next step, and holds nobody up."""
 
 from collections import Counter, defaultdict
+from functools import partial
 from itertools import pairwise
 from unittest.mock import patch
 
@@ -8,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from samestep.core.entries import Policy, StateSource
+from samestep.core.messages.following import StateAt
 from samestep.core.messages.workers import SlotClaim
 from samestep.protocol.leader.membership.cover import Cover
 from samestep.protocol.leader.membership.entrants import Entrants
@@ -195,6 +197,35 @@ def test_the_referee_sees_an_entrant_supply_that_step(job):
     bug = BUGS["an entrant supplies the step whose pass it missed"]
     with plant(*bug), pytest.raises(Violation, match="missed its pass"):
         follow_the_step_of_an_entry(job)
+
+
+def restart_two_machines(job):
+    """The second of their chain asks the first for the state before that has heard of it."""
+    send, [donor, *new], chain = job.world.send, job.agents(), []
+
+    def first_hears_last(sender, recipient, message, *extras, **more):
+        chain.extend([message.source] if isinstance(message, StateAt) else ())
+        is_late = isinstance(message, StateAt) and message.source == donor.machine
+        job.world.after(0.01 * is_late, partial(send, sender, recipient, message, *extras, **more))
+
+    with patch.object(job.world, "send", first_hears_last), patch.object(Entrants, "_share", 0):
+        for agent in new:
+            agent.local_workers[0].crash()
+        comes_to(job, job.referee.history.cursor + 7)
+    assert len(set(chain)) == len(chain) == 2
+    assert all(each.member.context.local_workers.have_state for each in new)
+
+
+@pytest.mark.parametrize("job", [600], indirect=True)
+def test_two_machines_that_restart_together_both_get_the_state(job):
+    restart_two_machines(job)
+
+
+@pytest.mark.parametrize("job", [60], indirect=True)
+def test_the_referee_sees_one_ask_in_vain(job):
+    bug = BUGS["a follower forgets who has asked it for the state"]
+    with plant(*bug), pytest.raises(Violation, match="in vain"):
+        restart_two_machines(job)
 
 
 def test_a_replay_takes_a_machine_in(job, computed):

@@ -50,7 +50,8 @@ def slow_blocks(job, delay_s):
 
     def send_slowly(sender, recipient, message, *extras, **more):
         call = partial(send, sender, recipient, message, *extras, **more)
-        job.world.after(delay_s * isinstance(message, BlockPart), call)
+        job.world.after(late_s := delay_s * isinstance(message, BlockPart), call)
+        job.world.disturb(late_s)
 
     with (
         patch.object(job.world, "send", send_slowly),

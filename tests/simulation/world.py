@@ -31,6 +31,7 @@ class Process:
         if self.backlog is None:
             self.backlog = []
             self.world.after(duration_s, self.resume)
+            self.world.disturb(duration_s)
 
     def resume(self):
         backlog, self.backlog = self.backlog or [], None
@@ -39,6 +40,7 @@ class Process:
 
     def die(self):
         self.alive = False
+        self.world.disturb()
 
 
 class World:
@@ -50,6 +52,7 @@ class World:
         self.events = Counter()  # What happened, so that tests can confirm that faults fired.
         self.loss = self.repeats = self.stragglers = 0.0
         self.cuts = Counter()  # Of (sender, recipient).
+        self.disturbed_until = 0.0  # By a death, a pause, or a message that is lost or late.
         self.on_send = None
         self._queue = []
         self._order = count()
@@ -88,6 +91,7 @@ class World:
         random, link = self.random.random, (sender, recipient)
         self.announce(sender, recipient, message)
         if link in self.cuts or (self.loss and random() < self.loss):
+            self.disturb()
             lost()
             return
         arrival = max(self._link_free_at[link], self.now + 0.0001 + 0.001 * random())
@@ -95,6 +99,7 @@ class World:
         delay_s, parcel = arrival - self.now, (sender, recipient, message, extras, lost)
         if self.stragglers and random() < self.stragglers:
             delay_s += self.duration()
+            self.disturb(delay_s)
         self.after(delay_s, self._arrive, *parcel)
         if self.repeats and random() < self.repeats:
             self.after(delay_s + self.duration(), self._arrive, *parcel)
@@ -102,6 +107,9 @@ class World:
     def cut(self, links, duration_s):
         self.cuts += Counter(links)
         self.after(duration_s, self._mend, links)
+
+    def disturb(self, duration_s=0.0):
+        self.disturbed_until = max(self.disturbed_until, self.now + duration_s)
 
     def calm(self):
         self.loss = self.repeats = self.stragglers = 0.0
@@ -119,6 +127,7 @@ class World:
         # Whoever has the address now gets the message, even if it was meant for an earlier life.
         process = self.processes.get(recipient)
         if process is None or not process.alive:
+            self.disturb()
             lost()
             return
         if self.trace:

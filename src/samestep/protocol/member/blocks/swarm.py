@@ -113,11 +113,11 @@ class Swarm:
         entry.download.begin()
 
     def withdraw(self, label: Label) -> None:
-        """Takes back a want. Peers that still wait for its list get what is offered next."""
-        if (entry := self._entries.get(label)) and entry.download:
-            entry.download.end()
-            entry.download, entry.is_provided = None, False
-            entry.takers = {}
+        """Takes back a want or an offer. Peers that wait are served from the next."""
+        if old := self._entries.get(label):
+            self.drop(label)
+            new = self._entry(label)
+            new.unlisted, new.takers = old.unlisted, old.takers
 
     def drop(self, label: Label) -> None:
         if (entry := self._entries.pop(label, None)) and entry.download:

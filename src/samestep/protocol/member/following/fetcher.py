@@ -126,7 +126,7 @@ class Fetcher:
         if is_awaited and offer.view == context.directive.view:
             self.state_step, label = offer.step, label_of_state(offer.step)
             then = partial(self._state_arrived, offer.step)
-            context.swarm.drop(label)  # Workers that have since been replaced may have had it.
+            context.swarm.withdraw(label)  # Workers that have since been replaced may have had it.
             context.swarm.want(label, offer.source, then, workers=context.local_workers)
             self._changed()
 
