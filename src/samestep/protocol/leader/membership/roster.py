@@ -153,13 +153,22 @@ class Roster:
         self._heard_at.pop(agent, None)
         self.notices.pop(agent, None)
 
+    def give_up(self, agent: int) -> None:
+        """It counts as lost for its silence."""
+        self._silences[agent] += 1
+        self.forget(agent)
+
+    def has_missed(self, agent: int, heartbeats: int) -> bool:
+        """Like the time-out, these double for an agent that was given up wrongly."""
+        limit_s = ldexp(heartbeats * self.policy.heartbeat_s, self._silences.get(agent, 0))
+        return agent in self._heard_at and self.silence_s(agent) > limit_s
+
     def expire(self, now: float) -> None:
         self._now = now
         lately = now - self.policy.machine_timeout_s
         self._deaf = {agent: call for agent, call in self._deaf.items() if call[1] > lately}
         for agent in [agent for agent in self._heard_at if self._expiry(agent) < now]:
-            self._silences[agent] += 1
-            self.forget(agent)
+            self.give_up(agent)
         since = now - _REMEMBERED_TIMEOUTS * self.policy.machine_timeout_s
         if old := set(takewhile(lambda agent: self._gone_at[agent] < since, self._gone_at)):
             self._erase(old)

@@ -28,7 +28,7 @@ from samestep.protocol.leader.integrity.proofs import least_trust, rank_to_resta
 from samestep.protocol.leader.membership import departures, entering, first_rank, unstarted
 from samestep.protocol.leader.membership.cover import Cover
 from samestep.protocol.leader.membership.leavers import Leavers, reason_to_stay
-from samestep.protocol.leader.recovery import begun_step, carried, shards, survivor
+from samestep.protocol.leader.recovery import begun_step, carried, dead_holders, shards, survivor
 from samestep.protocol.leader.recovery.lost_keeper import KeeperWait
 from samestep.protocol.leader.recovery.plan import (
     OTHER_INITIAL_STATE,
@@ -420,6 +420,7 @@ class RollCall:
 
     def _settled(self) -> bool:
         roster, members = self._roster, self._members
+        dead_holders.give_up(self._term, self._cover, self._unanswered)
         self._unanswered = {agent for agent in self._unanswered if not roster.lost(members[agent])}
         if (awaited := self._unanswered - self._excused) or not roster.heartbeats:
             self._wait_for_answers(awaited)

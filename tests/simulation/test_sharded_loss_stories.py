@@ -1,0 +1,118 @@
+"""What a fault within a step costs a sharded pool, in simulated time and in slots."""
+
+from collections import Counter, defaultdict
+
+import pytest
+from msgspec.structs import replace
+
+from samestep.core.entries import Policy, StateSource
+
+from .churn import ChurnAgent, SlowWorker
+from .dealings import freeze
+from .shards import LENGTHS, ShardedJob, with_pieces
+from .world import World
+
+MACHINES, SLOTS, STEP, SLOT_S = 8, 8, 5, 2.5  # The slots are each machine's.
+STEP_S, GRADIENT = SLOTS * SLOT_S, 4 * sum(LENGTHS)
+
+
+@pytest.fixture(autouse=True)
+def disks():
+    with with_pieces(is_shared=True):
+        yield
+
+
+class SteadyWorker(SlowWorker):
+    """Each slot takes as long, and it takes more for as long as it is offered any."""
+
+    def _say(self, message, array=None):
+        super()._say(
+            replace(message, settle=False) if hasattr(message, "settle") else message, array
+        )
+
+    def _claims(self, go):
+        for slots in super()._claims(go):
+            if slots:
+                self._due_s = SLOT_S * self.agent.home.slowness
+                self.job.computed[self.step][self.agent].update(slots)
+            yield slots
+
+    def _resume(self):
+        if self._body and next(self._body, None) is not None:
+            duration_s, self._due_s = self._due_s, 0
+            self._work(duration_s, self._resume)
+
+    _due_s = 0
+
+
+class SteadyAgent(ChurnAgent):
+    def start(self, local_rank, rank, world_size):
+        self.local_workers[local_rank] = SteadyWorker(self, local_rank)
+
+
+class Pool(ShardedJob):
+    """It has the default time-outs, and no machine comes back. `STEP` has just begun."""
+
+    AGENT, start_s = SteadyAgent, 30
+
+    def __init__(self, *, memory=0, copies=3, workers=1, coordinators=1, audit=0):
+        self.computed = defaultdict(lambda: defaultdict(Counter))  # By step and agent.
+        policy = Policy(MACHINES, 2, self_test=False, pool=True, audit=audit)
+        sizes = {"workers": [workers] * MACHINES, "slots": MACHINES * SLOTS * workers}
+        given = {"coordinators": coordinators, "copies": copies, "memory": memory}
+        super().__init__(World(0), policy=policy, steps=100, **sizes, **given)
+        self.start, self.history = replace(self.start, balance=True), self.referee.history
+        self.reach(STEP)
+        self.start_agents = lambda *_: None
+
+    def reach(self, cursor):
+        """Returns how long the last step took."""
+        assert self.world.run(1000, lambda: self.history.cursor >= cursor), self.stuck()
+        assert (
+            self.history.cursor < 2
+            or self.history.view.source is StateSource.LIVE
+            or (self.history.view.number == 1)
+        )
+        before, last = [*self.history.recent_commits][-2:]
+        return last.time - before.time
+
+    def kill(self, *agents):
+        """Their connections close, as those of real processes do."""
+        for agent in agents:
+            agent.die()
+        for agent in self.agents():
+            agent.after(0.001, agent.member.unreachable, agents[0].machine, "it was closed")
+
+
+def time_to_drop(job, gone):
+    began = job.world.now
+    assert job.world.run(60, lambda: gone.machine not in job.history.view.machines)
+    return job.world.now - began
+
+
+@pytest.mark.parametrize("count", [1, 2])
+def test_a_holder_whose_connections_close_is_dropped_after_two_heartbeats(count):
+    job = Pool(memory=2 * GRADIENT)
+    job.world.run(5)
+    job.kill(*(gone := job.agents()[3 : 3 + count]))
+    assert time_to_drop(job, gone[-1]) < 2.5
+    job.reach(STEP + 1)
+
+
+def test_a_holder_that_is_only_silent_gets_its_time_out():
+    job = Pool(memory=2 * GRADIENT)
+    job.world.run(5)
+    freeze(job.agents()[3], 8)
+    job.reach(STEP + 1)
+    assert job.history.view.number == 1
+
+
+def test_the_last_holder_of_a_piece_gets_its_time_out_though_a_link_has_failed():
+    job = Pool(memory=2 * GRADIENT, copies=1)
+    job.world.run(5)
+    first, *others = job.agents()
+    holder = next(each for each in others if each.member.context.pieces.held)
+    freeze(holder, 8)
+    first.member.unreachable(holder.machine, "it was reset")
+    job.reach(STEP + 1)
+    assert holder.machine in job.history.view.machines
