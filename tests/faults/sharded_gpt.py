@@ -19,6 +19,8 @@ import samestep
 import samestep.torch
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "examples"))
+sys.path.insert(0, str(Path(__file__).parents[1] / "pytorch"))
+import optimizer_kinds
 from gpt import GPT
 
 parser = argparse.ArgumentParser()
@@ -27,6 +29,7 @@ parser.add_argument("--copies", type=int, default=2)
 parser.add_argument("--clip", type=float)
 parser.add_argument("--dtype", default="float32")
 parser.add_argument("--optimizer", default="AdamW")
+parser.add_argument("--beside", help="The optimizer of optimizer_kinds that has the rest.")
 parser.add_argument("--plain", action="store_true")
 parser.add_argument("--balance", action="store_true")
 options = parser.parse_args()
@@ -43,6 +46,13 @@ model.blocks[0].mlp.requires_grad_(False)
 scale = nn.Parameter(torch.ones(()))
 second = torch.optim.SGD(model.norm.parameters(), lr=0.01)
 own = [x for name, x in model.named_parameters() if not name.startswith("norm.")]
+beside = []
+if options.beside:
+    last = [x for x in model.blocks[1].parameters() if x.ndim == 2][:1]
+    if options.beside != "eight_bits":  # That compiles a kernel for each shape.
+        last += [model.rare.bias, *(x for x in model.blocks.parameters() if x.ndim < 2)]
+    beside = [getattr(optimizer_kinds, options.beside)(last)]
+    own = [x for x in own if x not in set(last)]
 groups = [{"params": [x for x in own if x.ndim == 2], "weight_decay": 0.1}]
 if options.optimizer != "Muon":
     groups.append({"params": [scale, *(x for x in own if x.ndim < 2)], "lr": 1e-3})
@@ -71,12 +81,13 @@ def validate(part):
 
 
 state = {"model": model, "optimizer": optimizer, "second": second, "scheduler": scheduler}
-state |= {"scale": scale, "metrics": []}
+state |= {"scale": scale, "metrics": []} | ({"beside": beside} if beside else {})
+given = [optimizer, *beside]
 data, held_out = (samestep.Manifest.from_counts([count]) for count in (5000, 4))
 layout = {"slots": 5, "steps": options.steps, "balance": options.balance}
 sharding = {"shard": not options.plain, "copies": options.copies}
 with samestep.join(data, seed=5, global_batch=13, state=state, **layout) as job:
-    for step, _ in samestep.torch.train(job, model, optimizer, mean_loss, options.clip, **sharding):
+    for step, _ in samestep.torch.train(job, model, given, mean_loss, options.clip, **sharding):
         passing("committed", step.number, job.rank)
         second.step()
         scheduler.step()

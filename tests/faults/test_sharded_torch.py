@@ -6,6 +6,7 @@ import pytest
 
 import samestep
 from samestep.core.entries import StateSource, View
+from samestep.core.errors import Exit
 
 from .test_sharded import Sharded
 
@@ -97,3 +98,37 @@ def test_kills_a_lost_machine_and_a_resize_change_no_bit(
     assert held["exp_avg"].shape == (288, 72) and held["exp_avg"].any()
     if dtype == "bfloat16":
         assert torch.equal(torch.from_numpy(held["master"]).bfloat16(), best["model"][name])
+
+
+@pytest.mark.parametrize(
+    ("optimizer", "beside"),
+    [
+        ("Muon", "WithDefaults"),
+        ("AdamW", "Warming"),
+        ("Adagrad", "Trusting"),
+        ("SGD", "eight_bits"),
+    ],
+)
+def test_two_optimizers_keep_the_unsharded_bits_through_a_kill_a_resize_and_a_resume(
+    make, unbroken, optimizer, beside
+):
+    if not hasattr(torch.optim, "Muon") and optimizer in ("Muon", "Adagrad"):
+        pytest.skip("this torch is too old")
+    if beside == "eight_bits":
+        pytest.importorskip("torchao")
+    program = {"optimizer": optimizer, "beside": beside}
+    wanted = unbroken(**program, plain=True).model["bits"]
+    job = make(Gpt, machines=3, program=program)
+    places = ("computing", 0, 1), ("committed", 2, 2), ("slot", 5, "any"), ("committed", 7, 0)
+    at_first, lost, resized, stopped = (job.trap(*place) for place in places)
+    job.kill(job.start().caught(at_first))
+    job.restart(job.parent_of(job.caught(lost)))
+    job.caught(resized)
+    job.resize(2)
+    job.reviewed()
+    resized.release()
+    job.caught(stopped)
+    job.stop()
+    stopped.release()
+    job.ends(Exit.STOPPED)
+    assert job.start().result().model["bits"] == wanted

@@ -13,7 +13,6 @@ from samestep.state.state import State  # noqa: E402
 from samestep.torch.buckets import Reentry  # noqa: E402
 from samestep.torch.sharded.courier import Courier  # noqa: E402
 from samestep.torch.sharded.optimizer import ShardedOptimizer  # noqa: E402
-from samestep.torch.sharded.parameters import Parameters  # noqa: E402
 
 SHAPE = 600, 600
 
@@ -33,8 +32,8 @@ def contributed(gradient_of, hook=lambda _: None):
 
     model, calls, own = torch.nn.Linear(*SHAPE, bias=False), [], threading.current_thread()
     optimizer = torch.optim.SGD(model.parameters())
-    first, state = Parameters(model, optimizer), State({"m": model, "o": optimizer})
-    shards = ShardedOptimizer(model, optimizer, first, state, lambda: None, 3)
+    state = State({"m": model, "o": optimizer})
+    (shards := ShardedOptimizer(model, [optimizer], state, lambda: None)).begin(0, 3)
     shards.sharded.contribute, shards.sharded.finish = contribute, finish
     model.weight.register_post_accumulate_grad_hook(hook)
     loss, reentry = Loss.apply(model.weight), Reentry()
@@ -83,8 +82,8 @@ def test_a_slot_ends_before_its_gradients_are_added_even_the_small_ones(then):
     model, may_end, calls = torch.nn.Linear(*SHAPE), threading.Event(), []
     optimizer = torch.optim.SGD(model.parameters())
     run = SimpleNamespace(awaiting_courier=nullcontext)
-    first, state = Parameters(model, optimizer), State({"m": model, "o": optimizer})
-    shards = ShardedOptimizer(model, optimizer, first, state, lambda: None, 3)
+    state = State({"m": model, "o": optimizer})
+    (shards := ShardedOptimizer(model, [optimizer], state, lambda: None)).begin(0, 3)
     shards.sharded.contribute = lambda *_, start: calls.append(may_end.wait(20))
     shards.sharded.finish = calls.append
     with shards.carrying(run):

@@ -127,7 +127,7 @@ def test_one_that_steps_rarely_or_need_not_is_left_alone(shell, changes):
     [
         ("[first, first]", "has an optimizer twice"),
         ("[first, model]", "not a Sequential"),
-        ("[first, second]", "shard=True takes one optimizer"),
+        ("[first, torch.optim.SGD([model[2].bias])]", "'2.bias' is listed twice"),
     ],
 )
 def test_a_list_that_cannot_be_honoured_is_refused(shell, given, words):

@@ -18,21 +18,21 @@ torch = pytest.importorskip("torch")
 from torch import nn, optim  # noqa: E402
 from torch.nn.utils import prune  # noqa: E402
 
+from samestep.torch.sharded.first_state import FirstState  # noqa: E402
+from samestep.torch.sharded.known import WHOLE, KnownUpdate  # noqa: E402
 from samestep.torch.sharded.optimizer import ShardedOptimizer  # noqa: E402
-from samestep.torch.sharded.parameters import Parameters  # noqa: E402
-from samestep.torch.sharded.update import WHOLE, PieceUpdate  # noqa: E402
 from samestep.torch.shared.rules import ELEMENTWISE  # noqa: E402
 
 
 class InPieces:
     def __init__(self, kind, values):
         parameter = nn.Parameter(values.clone())
-        self.update = PieceUpdate(kind([parameter], lr=1e-2), {parameter: "w"})
+        self.update = KnownUpdate(kind([parameter], lr=1e-2), {parameter: "w"})
         self.weights = as_array(parameter).reshape(-1)
         self.cuts = [slice(None)] if self.update.is_whole else [slice(128), slice(128, None)]
         self.pieces = [Piece("w", cut.start or 0, self.weights[cut]) for cut in self.cuts]
         for piece in self.pieces:
-            piece.state = self.update.first(piece)
+            piece.state = self.update.first(piece, FirstState([], {}, {}))
 
     def step(self, total):
         for piece, cut in zip(self.pieces, self.cuts, strict=True):
@@ -72,7 +72,7 @@ def test_pieces_on_several_threads_get_the_bits_of_one(flushes, request):
         update = InPieces(optim.AdamW, first).update
         pieces = [Piece("w", 64 * at, row) for at, row in enumerate(as_array(first).copy())]
         for piece in pieces:
-            piece.state = update.first(piece)
+            piece.state = update.first(piece, FirstState([], {}, {}))
         for total in totals:
             with Hands(count) as hands:
                 for piece, row in zip(pieces, total.copy(), strict=True):
@@ -86,19 +86,8 @@ def test_pieces_on_several_threads_get_the_bits_of_one(flushes, request):
 
 def shard(model, optimizer, state=None):
     state = state or State({"model": model, "optimizer": optimizer})
-    first = Parameters(model, optimizer)
-    return ShardedOptimizer(model, optimizer, first, state, lambda: None, 3), state
-
-
-class Own(optim.Adam):
-    pass
-
-
-def stepped(model):
-    optimizer = optim.Adam(model.parameters())
-    model(torch.ones(2)).sum().backward()
-    optimizer.step()
-    return optimizer
+    (shards := ShardedOptimizer(model, [optimizer], state, lambda: None)).begin(0, 3)
+    return shards, state
 
 
 def hooked(model):
@@ -113,11 +102,9 @@ def with_gaps(model):
 
 
 REFUSED = {
-    "cannot divide the work of a Own": lambda model: Own(model.parameters()),
-    "cannot divide the work of a LBFGS": lambda model: optim.LBFGS(model.parameters()),
+    "cannot do that with LBFGS": lambda model: optim.LBFGS(model.parameters()),
     "'weight', since it is torch.float16": lambda model: optim.Adam(model.half().parameters()),
     "must have parameters of the model": lambda _: optim.Adam([nn.Parameter(torch.ones(1))]),
-    "already has state for 'weight'": stepped,
     "step hooks": hooked,
     "'bias', since it has gaps": with_gaps,
 }
@@ -169,7 +156,7 @@ def test_state_that_is_turned_on_late_is_refused():
     ours = InPieces(optim.SGD, torch.ones(200))
     optimizer = ours.update._optimizer
     optimizer.param_groups[0]["momentum"] = 0.9
-    ours.update = PieceUpdate(optimizer, {optimizer.param_groups[0]["params"][0]: "w"})
+    ours.update = KnownUpdate(optimizer, {optimizer.param_groups[0]["params"][0]: "w"})
     with pytest.raises(UsageError, match="turn such a setting on before the first step"):
         ours.step(torch.ones(200))
 
@@ -208,7 +195,7 @@ def test_a_parameter_that_pruning_renames_is_still_followed():
 def test_a_worker_that_is_restored_after_a_thaw_plans_its_memory_as_the_first_did():
     model = nn.Linear(2, 3)
     model.weight.requires_grad_(False)
-    first = Parameters(model, optimizer := optim.Adam(model.parameters()))
+    shards = ShardedOptimizer(model, [optim.Adam(model.parameters())], State({}), lambda: None)
     model.weight.requires_grad_(True)
-    shards = ShardedOptimizer(model, optimizer, first, State({}), lambda: None, 3)
+    shards.begin(5, 3)
     assert Link.of(shards.sharded).weights.frozen == {0}

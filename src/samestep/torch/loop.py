@@ -17,7 +17,6 @@ from samestep.torch.outcome import PendingUpdate
 from samestep.torch.placeholders import AppliedGradients
 from samestep.torch.reductions import offering
 from samestep.torch.sharded.optimizer import ShardedOptimizer
-from samestep.torch.sharded.parameters import Parameters
 from samestep.torch.shared.sharing import Sharing
 from samestep.torch.shared.update import Update
 from samestep.torch.sums import GRAD_NORM
@@ -57,17 +56,12 @@ def train(
     `step.metrics["grad_norm"]` is their norm before clipping. If the loop changes the clip, pass a
     function that returns it. Several optimizers are given as a list, and step in its order.
 
-    With `shard`, the optimizer's state is cut into pieces that each lie on `copies` machines, and
+    With `shard`, the optimizers' state is cut into pieces that each lie on `copies` machines, and
     a bfloat16 model has float32 master weights there. The norm is then that of `samestep.Sharded`,
     and `round_sums` is as there.
     """
     body = _body(job, model, loss)
     optimizers = _listed(optimizer)
-    if shard and len(optimizers) > 1:
-        raise UsageError(
-            f"shard=True takes one optimizer, and was given {len(optimizers)}. Pass the one with "
-            "the largest state, and call the others' step() in the loop"
-        )
     if round_sums and not shard:
         raise UsageError("round_sums needs shard=True")
 
@@ -109,14 +103,12 @@ def train(
         body.shards.check()
 
     def sharded_steps() -> _Steps:
-        first = Parameters(model, optimizers[0])
-        job._loop.arrive()  # A restore needs the optimizer's own `state`.
         state = session().state
         assert state is not None
-        body.shards = ShardedOptimizer(
-            model, optimizers[0], first, state, limit, copies, round_sums=round_sums
-        )
-        job.shard(body.shards.sharded)
+        body.shards = shards = ShardedOptimizer(model, optimizers, state, limit)
+        job._loop.arrive()  # A restore needs the optimizer's own `state`.
+        shards.begin(job.first_step, copies, round_sums=round_sums)
+        job.shard(shards.sharded)
         yield from _steps(loop, sharded_update, untrained)
 
     loop = job.steps(body, prepare=prepare, preparers=preparers)

@@ -45,6 +45,11 @@ class Guard:
         self._first.update(dict.fromkeys(parameters_of(optimizer), self._entry))
         self._count = len(self._first)
 
+    def let_go(self) -> None:
+        """Drops the entries that the optimizer had at the start, once the holders have them."""
+        for each in [x for x in dict.keys(self._state) if x in self._state.sharded]:
+            dict.pop(self._state, each)
+
     def check(self) -> None:
         is_whole = [each is self._entry for each in self._first.values()] == [True] * self._count
         if self._optimizer.state is not self._state or not is_whole:

@@ -1,11 +1,11 @@
-"""What `train` does in the body and in the pass, when the optimizer's state is sharded.
+"""What `train` does in the body and in the pass, when the optimizers' state is sharded.
 
-Any other trained tensor, such as a parameter of the loss or one of a second optimizer, gets a whole
-gradient as in any job.
+Any other trained tensor, such as a parameter of the loss or one of an optimizer that `train` was
+not given, gets a whole gradient as in any job.
 """
 
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from functools import partial
 from typing import Any
@@ -17,15 +17,23 @@ from torch.optim import Optimizer
 from samestep.core.errors import UsageError
 from samestep.core.shards.cut import LONGEST
 from samestep.state.state import State
+from samestep.state.tensors import parameters_of
 from samestep.system.kept import kept_pages
 from samestep.torch.buckets import Reentry, two_gradients
 from samestep.torch.outcome import PendingUpdate
 from samestep.torch.sharded import absent, parameters
 from samestep.torch.sharded.courier import LEAST_BYTES, Courier
+from samestep.torch.sharded.first_state import FirstState
+from samestep.torch.sharded.independence import require_independence
+from samestep.torch.sharded.known import KnownUpdate, known_class
+from samestep.torch.sharded.other import OtherUpdate
+from samestep.torch.sharded.replica import cannot_divide
 from samestep.torch.sharded.update import PieceUpdate
 from samestep.torch.shared import aliases
 from samestep.torch.shared.clipping import norm_of
+from samestep.torch.shared.rules import is_bare
 from samestep.worker.body.run import BodyRun
+from samestep.worker.sharded.holder import OnAnyThread, Piece
 from samestep.worker.sharded.sharded import Link, Sharded
 from samestep.worker.step import Part, Step
 
@@ -36,39 +44,58 @@ class ShardedOptimizer:
     def __init__(
         self,
         model: nn.Module,
-        optimizer: Optimizer,
-        first: parameters.Parameters,
+        optimizers: Sequence[Optimizer],
         state: State,
         clip: Callable[[], float | None],
-        copies: int,
-        *,
-        round_sums: bool = False,
     ) -> None:
-        self._model, self._optimizer, self._clip, self._state = model, optimizer, clip, state
+        """Make it of the job's first state, and call `begin` once that has been restored."""
+        self._model, self._optimizers, self._clip, self._state = model, optimizers, clip, state
         self._norm, self._factor = 0.0, 1.0  # Of the last run.
-        self.names = names = first.names
+        self._first = parameters.Parameters(model, optimizers)
+        self.names = names = self._first.names
         for name, each in model.named_parameters():
             if not each.is_cpu:
                 raise UsageError(f"shard=True is for the CPU, and {name!r} is on {each.device}")
-            if each in names and optimizer.state.get(each):
-                raise UsageError(
-                    f"the optimizer already has state for {name!r}, and shard=True builds that on "
-                    "the holders. Start a new run, with an optimizer whose `state` is empty"
-                )
         if not names:
             raise UsageError("with shard=True, the optimizer must have parameters of the model")
-        self._update = update = PieceUpdate(optimizer, names)
+        self._given, self._has_first_state = FirstState(optimizers, names, {}), True
+        self._frozen = [name for name in self._first.frozen if name not in self._given]
+
+    def begin(self, step: int, copies: int, *, round_sums: bool = False) -> None:
+        """`step` is the first that this worker is to run."""
+        first, names = self._first, self.names
+        held = (x for each in self._optimizers for x, entry in each.state.items() if entry)
+        if step and (name := next(filter(None, map(names.get, held)), None)):
+            raise UsageError(
+                f"the job has kept the state for {name!r} whole, so it cannot go on with "
+                "shard=True. Start a new run, and before `join` load the model and the optimizer "
+                "from `samestep.load_state` of this one"
+            )
+        self._follow_settings()
+        self._whole = [name for name in first if self._update_by_name[name].is_whole]
         self._largest = max(each.nbytes for each in names)
-        self._forms, self._axes = list(map(_form, names)), first.axes()
+        self._forms = list(map(_form, names))
+        self._axes = {name: x for name, x in first.axes().items() if name not in self._whole}
         self.sharded = Sharded(
             first,
-            lambda piece: self._update.first(piece),  # A thawed one has the settings of its step.
-            whole=list(first) if update.is_whole else [],
-            frozen=first.frozen,
+            # A thawed one has the settings of its step.
+            lambda piece: self._update_by_name[piece.name].first(piece, self._given),
+            whole=self._whole,
+            frozen=self._frozen,
             copies=copies,
             round_sums=round_sums,
         )
-        self._guard = absent.Guard(optimizer, names)
+        pairs = zip(self._optimizers, self._updates, strict=True)
+        owners = {optimizer: update for optimizer, update in pairs if update.named}
+        self._restless = [  # These update a parameter even in a step that gives it no gradient.
+            optimizer
+            for optimizer, update in owners.items()
+            if isinstance(update, OtherUpdate)
+            and require_independence(optimizer, self._model, names, self._given)
+        ]
+        self._guards = [absent.Guard(optimizer, names) for optimizer in owners]
+        if step:
+            self._let_go()
 
     @contextmanager
     def carrying(self, run: BodyRun) -> Iterator[None]:
@@ -138,8 +165,9 @@ class ShardedOptimizer:
         self._norm = math.hypot(self.sharded.norm(step) / means.weight, *norms)
         limit = self._clip()
         self._factor = 1.0 if limit is None else min(limit / (self._norm + 1e-6), 1.0)
-        self._update = update = PieceUpdate(self._optimizer, self.names)
-        self.sharded.update(step, update.for_step(means.weight, self._factor))
+        self.require_gradients(outcome)
+        self._follow_settings()
+        self.sharded.update(step, self._for_step(means.weight, self._factor))
         Link.of(self.sharded).before_write(step, outcome.set_buffers)
 
     def begin_pass(self, outcome: PendingUpdate) -> float:
@@ -150,14 +178,17 @@ class ShardedOptimizer:
                 each.grad.mul_(self._factor)
             elif each in outcome.used:
                 torch.autograd.graph.increment_version(each)
-        self._optimizer.step()
+        self._let_go()
+        for update in self._updates:
+            update.step_the_rest()
         self._state.sharded_axes = self._axes
         return self._norm
 
     def check(self) -> None:
         """Call after the program's code has run. Refuses what the holders cannot follow."""
-        names = parameters.sharded_parameters(self._model, self._optimizer)
-        self._guard.check()
+        names = parameters.sharded_parameters(self._model, self._optimizers)
+        for guard in self._guards:
+            guard.check()
         changed = [x for x, old in zip(self.names, self._forms, strict=True) if _form(x) != old]
         changed += [x for x in self.names | names if (x in names) != (x in self.names)]
         if changed:
@@ -166,6 +197,45 @@ class ShardedOptimizer:
                 "with shard=True the optimizer's parameters are fixed. To train one only in some "
                 "steps, give it to the optimizer at the start, and set its requires_grad"
             )
+
+    def require_gradients(self, outcome: PendingUpdate) -> None:
+        """The holders skip a tensor that has none."""
+        for optimizer in self._restless:
+            idle = (each for each in parameters_of(optimizer) if each not in outcome.used)
+            if name := next(filter(None, map(self.names.get, idle)), None):
+                why = f"{name!r} has no gradient in this step, and would still be updated"
+                raise cannot_divide(optimizer, why)
+
+    def _follow_settings(self) -> None:
+        self._updates = list(map(self._update_of, self._optimizers))
+        self._update_by_name = {name: each for each in self._updates for name in each.named}
+
+    def _update_of(self, optimizer: Optimizer) -> PieceUpdate:
+        if not is_bare(optimizer) and any(map(self.names.get, parameters_of(optimizer))):
+            raise UsageError(
+                f"shard=True cannot run this {type(optimizer).__name__}, since it has step hooks "
+                "or a `step` that was set on the object, or is differentiable or capturable"
+            )
+        if known_class(type(optimizer)):
+            return KnownUpdate(optimizer, self.names)
+        return OtherUpdate(optimizer, self.names, self._model)
+
+    def _for_step(self, weight: float, factor: float) -> Callable[[Piece], None]:
+        """Matrix products follow their thread's autocast. torch's own threads need the cores."""
+        updates = self._update_by_name
+
+        def function(piece: Piece) -> None:
+            updates[piece.name].apply(piece, weight=weight, factor=factor)
+
+        return function if self._whole or torch.get_num_threads() > 1 else OnAnyThread(function)
+
+    def _let_go(self) -> None:
+        """The pieces have been built."""
+        if self._has_first_state:
+            self._has_first_state = False
+            self._given.let_go()
+            for guard in self._guards:
+                guard.let_go()
 
     def _windows(
         self, part: Part, parameter: Tensor, gradient: Tensor, weight: float

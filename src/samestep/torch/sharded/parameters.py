@@ -1,10 +1,11 @@
-"""The parameters whose state is sharded: those of the model that the optimizer has.
+"""The parameters whose state is sharded: those of the model that the optimizers have.
 
 Frozen ones count too, since the cut must not depend on anything that training can change. But they
 get their state only when they are thawed.
 """
 
-from collections.abc import Iterator, Mapping
+from collections import Counter
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 import torch
@@ -26,8 +27,8 @@ class Parameters(Mapping[str, NDArray[Any]]):
     Make it of the job's first state, since training may rename or thaw them.
     """
 
-    def __init__(self, model: nn.Module, optimizer: Optimizer) -> None:
-        self.names = sharded_parameters(model, optimizer)
+    def __init__(self, model: nn.Module, optimizers: Sequence[Optimizer]) -> None:
+        self.names = sharded_parameters(model, optimizers)
         self.frozen = [name for each, name in self.names.items() if not each.requires_grad]
         self._by_name = {name: each for each, name in self.names.items()}
 
@@ -45,11 +46,20 @@ class Parameters(Mapping[str, NDArray[Any]]):
         return {name: _slowest_first(x) for x, name in self.names.items() if not x.is_contiguous()}
 
 
-def sharded_parameters(model: nn.Module, optimizer: Optimizer) -> Names:
-    own = set(listed := parameters_of(optimizer))
-    if len(own) < len(listed):
-        raise UsageError("with shard=True, the optimizer must list each parameter once")
-    return {each: name for name, each in model.named_parameters() if each in own and each.numel()}
+def sharded_parameters(model: nn.Module, optimizers: Sequence[Optimizer]) -> Names:
+    counts = Counter(each for optimizer in optimizers for each in parameters_of(optimizer))
+    names: Names = {x: name for name, x in model.named_parameters() if counts[x] and x.numel()}
+    if twice := [name for each, name in names.items() if counts[each] > 1]:
+        raise UsageError(
+            f"{twice[0]!r} is listed twice among the optimizers' parameters. With shard=True, give "
+            "each parameter to one optimizer, once"
+        )
+    return names
+
+
+def working_dtype(parameter: Tensor) -> torch.dtype:
+    """That in which its optimizer sees it."""
+    return torch.promote_types(parameter.dtype, torch.float32)
 
 
 def _weights_of(parameter: Tensor, name: str) -> NDArray[Any]:
@@ -62,6 +72,13 @@ def _weights_of(parameter: Tensor, name: str) -> NDArray[Any]:
 def in_memory_order(tensor: Tensor, parameter: Tensor) -> Tensor:
     """The tensor's elements, in the order that the parameter's have. A view, if it can be."""
     return tensor.permute(_slowest_first(parameter)).reshape(-1)
+
+
+def from_memory_order(values: Tensor, parameter: Tensor) -> Tensor:
+    """A view with the parameter's shape and strides."""
+    axes = _slowest_first(parameter)
+    stored = values.view([parameter.shape[axis] for axis in axes])
+    return stored.permute([axes.index(axis) for axis in range(len(axes))])
 
 
 def _slowest_first(parameter: Tensor) -> list[int]:

@@ -1,110 +1,107 @@
-"""A torch optimizer's update of one piece, by torch's own arithmetic. See `shared.rules`.
+"""An optimizer's update of one piece, by the optimizer's own arithmetic.
 
-A piece's state has the optimizer's keys, and `STARTED`, since torch makes its state only in a first
-update. For bfloat16 it is all float32, and `MASTER` has the weights.
+For bfloat16 the optimizer sees only float32, and the piece's `MASTER` has the weights.
 """
 
-from collections.abc import Callable
-from functools import partial
+from abc import ABC, abstractmethod
 from typing import Any
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import Tensor, optim
+from torch.utils._pytree import tree_map_only
 
 from samestep.core.errors import UsageError
-from samestep.state.tensors import as_dtype, tensor_view
+from samestep.state.tensors import tensor_view
+from samestep.state.torch.packed import MASTER
 from samestep.torch.inventory import Names
-from samestep.torch.shared.rules import ELEMENTWISE, STEP, Group, State, runs_torchs_step
-from samestep.worker.sharded.holder import OnAnyThread, Piece
+from samestep.torch.sharded.first_state import FirstState, fitted
+from samestep.torch.sharded.parameters import from_memory_order, in_memory_order, working_dtype
+from samestep.torch.shared.rules import State
+from samestep.worker.sharded.holder import Piece
 
-MASTER, STARTED = "master", "started"
-# These treat each tensor by itself, but not each element. An older torch lacks some.
-WHOLE = [getattr(optim, x) for x in ("Adafactor", "ASGD", "Muon", "NAdam") if hasattr(optim, x)]
+Arrays = dict[str, NDArray[Any]]
 
 
-class PieceUpdate:
-    """It has the optimizer's groups and settings as they are when it is made."""
+class PieceUpdate(ABC):
+    """It is made in each step, and follows the optimizer's groups and settings of that step."""
+
+    is_whole: bool  # Whether it needs each tensor in one piece.
 
     def __init__(self, optimizer: optim.Optimizer, names: Names) -> None:
         self._optimizer, self._title = optimizer, type(optimizer).__name__
-        self.is_whole = type(optimizer) in WHOLE
-        if not self.is_whole and type(optimizer) not in ELEMENTWISE:
-            known = ", ".join(sorted(kind.__name__ for kind in (*ELEMENTWISE, *WHOLE)))
-            raise UsageError(
-                f"shard=True cannot divide the work of a {self._title}. It takes torch's own "
-                f"{known}. Write any other update with `samestep.Sharded`"
-            )
-        if not runs_torchs_step(optimizer):
-            raise UsageError(
-                "shard=True cannot run an optimizer that has step hooks or a replaced `step`, or "
-                "that is differentiable or capturable"
-            )
-        groups = (Group(optimizer, group) for group in optimizer.param_groups)
-        self._named = {names[x]: (x, own) for own in groups for x in own.parameters if x in names}
-        for name, (parameter, group) in self._named.items():
-            if self.is_whole and not parameter.is_contiguous():
-                raise UsageError(f"with shard=True, {self._title} needs {name!r} to be contiguous")
-            if not self.is_whole and not group.rule.is_exact(_working_dtype(parameter)):
-                raise UsageError(
-                    f"shard=True cannot train {name!r}: with its settings, this torch's "
-                    f"{self._title} fails on pieces, or gives other bits than for the whole"
-                )
+        # By name, each parameter and the index of its group.
+        self.named = {
+            names[each]: (each, index)
+            for index, group in enumerate(optimizer.param_groups)
+            for each in group["params"]
+            if each in names
+        }
 
-    def first(self, piece: Piece) -> dict[str, NDArray[Any]]:
-        parameter, group = self._named[piece.name]
-        shape = parameter.shape if self.is_whole else (2,)
-        tried = torch.zeros(shape, dtype=_working_dtype(parameter), device="cpu")
-        state: dict[str, NDArray[Any]] = {STARTED: np.zeros((), bool)}
-        for key, value in self._step(group, tried, torch.zeros_like(tried), {}).items():
-            like = value if self.is_whole or key == STEP else piece.weights
-            state[key] = np.zeros(like.shape, as_dtype(value.dtype))
-        if tried.dtype != parameter.dtype:
-            state[MASTER] = piece.weights.astype(np.float32)
+    def first(self, piece: Piece, given: FirstState) -> Arrays:
+        parameter, _ = self.named[piece.name]
+        state, master = self._first(piece, given)
+        if working_dtype(parameter) != parameter.dtype:
+            if MASTER in state:
+                raise UsageError(f"{self._title} keeps master weights, as shard=True does itself")
+            if master is None:
+                master = self._shaped(piece.weights, parameter)
+            else:
+                like = {MASTER: torch.empty(parameter.shape, device="meta")}
+                master = self._cut(fitted(piece.name, {MASTER: master}, like)[MASTER], piece)
+            state[MASTER] = master.float().contiguous().numpy()
         return state
-
-    def for_step(self, weight: float, factor: float) -> Callable[[Piece], None]:
-        """Matrix products follow their thread's autocast. torch's own threads need the cores."""
-        function = partial(self.apply, weight=weight, factor=factor)
-        return function if self.is_whole or torch.get_num_threads() > 1 else OnAnyThread(function)
 
     def apply(self, piece: Piece, *, weight: float, factor: float) -> None:
         """The gradient is the piece's sum, divided by `weight` and then multiplied by `factor`."""
-        parameter, group = self._named[piece.name]
-        kept = {key: tensor_view(array) for key, array in piece.state.items()}
-        visible, started = tensor_view(piece.weights), kept.pop(STARTED)
-        master = kept.pop(MASTER, visible)
-        if master is not visible:
-            _follow_writes(master, visible)
-        gradient = tensor_view(piece.sum).to(master.dtype)
+        parameter, _ = self.named[piece.name]
+        kept = dict(piece.state)
+        master = visible = self._shaped(piece.weights, parameter)
+        if working_dtype(parameter) != parameter.dtype:
+            _follow_writes(master := tensor_view(kept.pop(MASTER)), visible)
+        gradient = self._shaped(piece.sum, parameter).to(master.dtype)
         with np.errstate(all="ignore"):
             np.divide(values := gradient.numpy(), weight, out=values)
         if factor != 1:
             gradient.mul_(factor)
-        weights, state = master, dict(kept) if started else {}
+        weights = master
         if self.is_whole:  # BLAS gives other bits at another alignment.
-            weights, gradient = (x.view(parameter.shape).clone() for x in (master, gradient))
-            state = {key: value.clone() for key, value in state.items()}
-        if self._step(group, weights, gradient, state):
-            if state.keys() != kept.keys():
-                raise UsageError(
-                    f"{self._title} now keeps {sorted(state)} for {piece.name!r}, but began with "
-                    f"{sorted(kept)}. With shard=True, turn such a setting on before the first step"
-                )
-            started.fill_(True)
-        for key, value in state.items():
-            kept[key].copy_(value)
-        visible.copy_(master.copy_(weights.view(master.shape)))
+            weights, gradient = torch.empty_like(gradient).copy_(master), gradient.clone()
+        visible.copy_(master.copy_(self._change(piece.name, weights, gradient, kept)))
 
-    def _step(self, group: Group, weights: Tensor, gradient: Tensor, state: State) -> State:
-        weights.grad = gradient
-        group.rule.apply(self._optimizer.defaults, [(group.options, {weights: state})])
-        return state
+    @abstractmethod
+    def step_the_rest(self) -> None:
+        """The optimizer's `step` in the pass, for its settings and its unsharded parameters."""
+
+    @abstractmethod
+    def _first(self, piece: Piece, given: FirstState) -> tuple[Arrays, Tensor | None]:
+        """The piece's first state, and the tensor's master weights if those were given."""
+
+    @abstractmethod
+    def _change(self, name: str, weights: Tensor, gradient: Tensor, kept: Arrays) -> Tensor:
+        """Updates the arrays of `kept`, and returns the new weights."""
+
+    def _shaped(self, array: NDArray[Any], parameter: Tensor) -> Tensor:
+        values: Tensor = tensor_view(array)
+        return from_memory_order(values, parameter) if self.is_whole else values
+
+    def _cut(self, values: Tensor, piece: Piece) -> Tensor:
+        """The piece's part of a tensor that has its parameter's shape."""
+        if self.is_whole:
+            return values
+        flat = in_memory_order(values, self.named[piece.name][0])
+        return flat[piece.start : piece.start + piece.weights.size]
 
 
-def _working_dtype(parameter: Tensor) -> torch.dtype:
-    return torch.promote_types(parameter.dtype, torch.float32)
+def laid_out_like(weights: Tensor, state: State) -> State:
+    """Fused kernels assume that a parameter and its state have the same strides."""
+
+    def laid_out(value: Tensor) -> Tensor:
+        is_alike = type(value) is Tensor and value.shape == weights.shape
+        return torch.empty_like(weights, dtype=value.dtype).copy_(value) if is_alike else value
+
+    return state if weights.is_contiguous() else tree_map_only(Tensor, laid_out, state)
 
 
 def _follow_writes(master: Tensor, visible: Tensor) -> None:

@@ -35,11 +35,18 @@ _TORCH = sys.modules["torch.optim.optimizer"]
 
 def is_elementwise(optimizer: optim.Optimizer) -> bool:
     """Whether `optimizer.step()` would run a known rule, and none of the program's own code."""
-    return type(optimizer) in ELEMENTWISE and runs_torchs_step(optimizer)
+    kind = type(optimizer)
+    return kind in ELEMENTWISE and _defined_in(kind.step) == _TORCH.__name__ and is_bare(optimizer)
 
 
-def runs_torchs_step(optimizer: optim.Optimizer) -> bool:
-    """For an optimizer of one of torch's classes, whether nothing has been added to its `step`."""
+def torchs_step(kind: Any) -> Any:
+    """The function inside torch's wrappers of the class's `step`. None if that is not torch's."""
+    step = inspect.unwrap(kind.step, stop=lambda x: not str(_defined_in(x)).startswith("torch."))
+    return step if str(_defined_in(step)).startswith("torch.optim.") else None
+
+
+def is_bare(optimizer: optim.Optimizer) -> bool:
+    """Whether nothing has been added to the `step` of its class."""
     hooks = (
         *(optimizer._optimizer_step_pre_hooks, optimizer._optimizer_step_post_hooks),
         *(_TORCH._global_optimizer_pre_hooks, _TORCH._global_optimizer_post_hooks),
@@ -53,7 +60,7 @@ def runs_torchs_step(optimizer: optim.Optimizer) -> bool:
     # no `__wrapped__`.
     if _defined_in(step) == "torch.optim.lr_scheduler":
         step = inspect.getclosurevars(step).nonlocals.get("func")
-    return step is type(optimizer).step and _defined_in(step) == _TORCH.__name__
+    return step is type(optimizer).step
 
 
 def _defined_in(function: Any) -> object:

@@ -1,0 +1,61 @@
+"""Any optimizer's state for one parameter, as the arrays of a piece.
+
+Its tensors lie under their own names. `FORM` has the rest as text: containers, plain numbers, and
+the class of a wrapper such as torchao's 8-bit moments. So it is read back without the optimizer.
+"""
+
+import json
+from collections.abc import Mapping
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from samestep.state.tree import Builder, Flattener
+
+FORM = "samestep.form"
+# In a piece of torch's own optimizers, whether its state counts. torch makes it in a first update.
+STARTED = "started"
+MASTER = "master"  # The float32 weights of a bfloat16 parameter.
+
+
+class Packed(NamedTuple):
+    form: bytes
+    arrays: dict[str, NDArray[Any]]
+
+    @classmethod
+    def of(cls, entry: dict[str, Any]) -> "Packed":
+        """Its arrays view the entry's tensors."""
+        flat = Flattener()
+        return cls(json.dumps(flat.flatten(entry, "")).encode(), flat.arrays)
+
+    @classmethod
+    def in_piece(cls, arrays: Mapping[str, NDArray[Any]]) -> "Packed":
+        return cls(arrays[FORM].tobytes().rstrip(b"\0"), dict(arrays))
+
+    def entry(self) -> dict[str, Any]:
+        """A copy, on the CPU."""
+        built: dict[str, Any] = Builder(self.arrays).build(json.loads(self.form))
+        return built
+
+    def blank(self) -> "Packed":
+        """The same with zeros, which take no memory."""
+        zeros = {x: np.broadcast_to(np.zeros((), y.dtype), y.shape) for x, y in self.arrays.items()}
+        return Packed(self.form, zeros)
+
+    def room(self) -> dict[str, NDArray[Any]]:
+        """Arrays for a piece, into which it fits even when its numbers have grown longer."""
+        arrays = {key: np.zeros(each.shape, each.dtype) for key, each in self.arrays.items()}
+        return arrays | {FORM: np.zeros(1 << (4 * len(self.form) + 512).bit_length(), np.uint8)}
+
+    def misfit(self, room: Mapping[str, NDArray[Any]]) -> str | None:
+        """What it has that `room` cannot take."""
+        for key, each in self.arrays.items():
+            if key not in room or (room[key].dtype, room[key].shape) != (each.dtype, each.shape):
+                return f"{key!r} as {each.dtype}{list(each.shape)}"
+        return "ever more plain values" if len(self.form) > len(room[FORM]) else None
+
+    def write(self, room: Mapping[str, NDArray[Any]]) -> None:
+        for key, each in self.arrays.items():
+            np.copyto(room[key], each)
+        room[FORM][:] = np.frombuffer(self.form.ljust(len(room[FORM]), b"\0"), np.uint8)

@@ -1,0 +1,113 @@
+"""The update of one whole tensor by any other optimizer: its own `step`, run on a `Replica`.
+
+The program's optimizer steps in the pass, without those tensors, and so keeps its own counts. That
+gives plain PyTorch's weights if no tensor's update depends on another's. `independence` tries that
+before the loop, and every update checks that it leaves nothing behind but its tensor's state.
+"""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from functools import cached_property
+
+import torch
+from torch import Tensor, nn, optim
+
+from samestep.core.errors import UsageError
+from samestep.state.torch.packed import MASTER, Packed
+from samestep.torch.inventory import Names
+from samestep.torch.sharded.first_state import FirstState, fitted, misfit
+from samestep.torch.sharded.parameters import working_dtype
+from samestep.torch.sharded.replica import Replica, cannot_divide, twin_of
+from samestep.torch.sharded.update import Arrays, PieceUpdate, laid_out_like
+from samestep.torch.shared.rules import State
+from samestep.torch.shared.trials import sample
+from samestep.worker.sharded.holder import Piece
+
+
+class OtherUpdate(PieceUpdate):
+    is_whole = True
+
+    def __init__(self, optimizer: optim.Optimizer, names: Names, model: nn.Module) -> None:
+        super().__init__(optimizer, names)
+        self._names, self._model = names, model
+
+    def step_the_rest(self) -> None:
+        with self._without_sharded():
+            self._optimizer.step()
+
+    def step_alone(self, name: str, weights: Tensor, gradient: Tensor, state: State) -> Tensor:
+        """Updates `state`, and returns the new weights."""
+        parameter, _ = self.named[name]
+        twin = twin_of(parameter, weights, gradient)
+        replica = Replica(self._optimizer, self._model, {parameter: twin})
+        replica.optimizer.state[twin] = state
+        replica.step()
+        if changed := replica.difference(self._idle):
+            raise cannot_divide(self._optimizer, f"updating {name!r} changes its {changed}")
+        try:
+            new = dict(replica.optimizer.state[twin])
+            Packed.of(new)
+        except UsageError as error:
+            raise cannot_divide(self._optimizer, f"for {name!r}, its {error}") from error
+        state.clear()
+        state.update(new)
+        return twin.detach()
+
+    @cached_property
+    def _idle(self) -> Replica:
+        """The optimizer as the pass is going to leave it."""
+        (replica := Replica(self._optimizer, self._model, {})).step()
+        return replica
+
+    def _first(self, piece: Piece, given: FirstState) -> tuple[Arrays, Tensor | None]:
+        name, (parameter, _) = piece.name, self.named[piece.name]
+        has_master = working_dtype(parameter) != parameter.dtype
+        entry = given.own(name)
+        master = entry.pop(MASTER, None) if has_master else None
+        made = self._tried(piece, entry)
+        if saved := given.saved(name, made):
+            master = saved.pop(MASTER, None) if has_master else None
+            entry = {
+                key: made[key].copy_(value) if isinstance(made[key], Tensor) else value
+                for key, value in fitted(name, saved, made).items()
+            }
+        room, packed = Packed.of(made).room(), Packed.of(entry)
+        if lack := packed.misfit(room):
+            raise misfit(name, f"has {lack}, which an update by {self._title} does not keep")
+        packed.write(room)
+        return room, master
+
+    def _tried(self, piece: Piece, entry: State) -> State:
+        """What an update makes of this state."""
+        parameter, _ = self.named[piece.name]
+        weights = self._shaped(piece.weights, parameter).to(working_dtype(parameter), copy=True)
+        values = sample(weights.numel(), weights.dtype).view(weights.shape)
+        state = laid_out_like(weights, Packed.of(entry).entry())
+        try:
+            self.step_alone(piece.name, weights, torch.empty_like(weights).copy_(values), state)
+        except Exception as error:
+            if not entry or isinstance(error, UsageError):
+                raise
+            raise misfit(piece.name, f"makes {self._title} raise {error!r:.200}") from error
+        return state
+
+    def _change(self, name: str, weights: Tensor, gradient: Tensor, kept: Arrays) -> Tensor:
+        state = laid_out_like(weights, Packed.in_piece(kept).entry())
+        weights = self.step_alone(name, weights, gradient, state)
+        if lack := (packed := Packed.of(state)).misfit(kept):
+            why = f"for {name!r} it now keeps {lack}, which its first update did not"
+            raise cannot_divide(self._optimizer, why)
+        packed.write(kept)
+        return weights
+
+    @contextmanager
+    def _without_sharded(self) -> Iterator[None]:
+        """Some optimizers move a parameter even if it has no gradient."""
+        lists = [(group["params"], group["params"][:]) for group in self._optimizer.param_groups]
+        try:
+            for own, members in lists:
+                own[:] = [each for each in members if each not in self._names]
+            yield
+        finally:
+            for own, members in lists:
+                own[:] = members
