@@ -3,6 +3,8 @@ PYTHON ?= python3
 BIN := .venv/bin
 INSTALLED := .venv/installed
 WITH_TORCH := .venv/with-torch
+# Only the tests that need torchao look here. transformers would import it in each of its workers.
+APART := .venv/apart
 OLD ?= .venv-old-torch
 NEW ?= .venv-new-python
 # A file that holds each library to one version. Without it, pip takes the newest.
@@ -94,4 +96,5 @@ $(INSTALLED): pyproject.toml setup.py $(shell find src -name '*.[ch]') | $(BIN)/
 
 $(WITH_TORCH): $(INSTALLED)
 	$(call install,.venv,'torch==2.13.0' $(TRAINERS) jax flax optax numba)
+	$(call install,.venv,--upgrade --no-deps --target $(APART) torchao)
 	touch $@

@@ -153,6 +153,7 @@ Each file here records one design decision: the problem, the options with their 
 - [What a sharded job's machine really holds](sharded-memory.md)
 - [A sharded step: the update comes before the commit](sharded-step.md)
 - [Sharding a torch optimizer](sharded-torch.md)
+- [Sharding an optimizer that samestep does not know](other-optimizers.md)
 - [One budget for a sharded machine](one-budget.md)
 - [A slow link in a sharded job](slow-links.md)
 - [Gradients stream](streaming-gradients.md)

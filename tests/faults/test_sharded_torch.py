@@ -13,6 +13,8 @@ from .test_sharded import Sharded
 pytestmark = pytest.mark.slow
 torch = pytest.importorskip("torch")
 
+from tests.pytorch.optimizer_kinds import has_torchao  # noqa: E402
+
 
 class Gpt(Sharded):
     def __init__(self, folder, **options):
@@ -114,8 +116,8 @@ def test_two_optimizers_keep_the_unsharded_bits_through_a_kill_a_resize_and_a_re
 ):
     if not hasattr(torch.optim, "Muon") and optimizer in ("Muon", "Adagrad"):
         pytest.skip("this torch is too old")
-    if beside == "eight_bits":
-        pytest.importorskip("torchao")
+    if beside == "eight_bits" and not has_torchao():
+        pytest.skip("it needs torchao")
     program = {"optimizer": optimizer, "beside": beside}
     wanted = unbroken(**program, plain=True).model["bits"]
     job = make(Gpt, machines=3, program=program)

@@ -1,5 +1,9 @@
 """Optimizers that are not torch's own, written as such optimizers usually are."""
 
+import os
+import sys
+from importlib.util import find_spec
+
 import torch
 from torch import optim
 
@@ -67,7 +71,15 @@ class Splitting(optim.SGD):
         return super().step(closure)
 
 
+def has_torchao():
+    """The Makefile installs it apart."""
+    if (apart := os.path.join(sys.prefix, "apart")) not in sys.path:
+        sys.path.append(apart)
+    return bool(find_spec("torchao"))
+
+
 def eight_bits(parameters):
+    assert has_torchao()
     from torchao.optim import AdamW8bit
 
     return AdamW8bit(parameters, lr=0.01)

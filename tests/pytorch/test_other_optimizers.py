@@ -44,8 +44,8 @@ TAKEN = {
     "kind", [pytest.param(x, marks=[pytest.mark.slow] * (x == "8 bits")) for x in TAKEN]
 )
 def test_the_weights_are_plain_torchs(kind, dtype):
-    if kind == "8 bits":
-        pytest.importorskip("torchao")
+    if kind == "8 bits" and not kinds.has_torchao():
+        pytest.skip("it needs torchao")
     if torch.__version__ < "2.6" and kind in ("named", "with state from its constructor"):
         pytest.skip("this torch has neither")
     plain = widened(model := new_model(dtype))

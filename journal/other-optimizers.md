@@ -1,0 +1,40 @@
+# Sharding an optimizer that samestep does not know
+
+`shard=True` took one optimizer, of thirteen classes of torch's. A trial as a new user found that the usual jobs have
+others: Muon beside AdamW, a subclass, or an 8-bit Adam, which 171 of axolotl's 314 example configurations use.
+
+## Several optimizers
+
+They share the job's one `Sharded`. Each tensor is cut or left whole as its own optimizer needs, and a piece's stretches
+go to their optimizers by name. The protocol did not change, and one optimizer has the cut, the pieces and the bits that it had.
+
+## An unknown `step`
+
+A holder has one tensor's gradient and state. So the question is whether `step` gives the same for a tensor alone as among the others.
+
+| Option | Verdict |
+| --- | --- |
+| A list of classes that are known to be right | It turns away every optimizer that lives in a lab's own repository |
+| Cut it if a small trial in pieces agrees | A trial cannot show that a rule is elementwise. torchao quantizes only tensors of 4,096 elements or more, by blocks. So an unknown `step` always gets whole tensors |
+| Run the program's own optimizer, with a gradient for one parameter | Its counts would advance once for each piece. And some Muons take a missing gradient for zeros, and would move all the real weights |
+| **Run `step` on a replica, with a twin of one parameter** | Chosen |
+
+The replica has copies of the groups and attributes, in which the twin stands for the parameter. So a dict by parameter
+works, and so does an attribute such as `p.lr_mul`. The model and inner optimizers are replaced by objects that refuse any use.
+The program's own optimizer steps in the pass with those tensors hidden, and so advances counts such as `group["step"]`.
+
+Three checks keep that from giving other weights than plain PyTorch:
+
+1. **A trial before the loop,** of four steps with gradients of 1, 1e4, 1e-4 and 1. A trial on fresh tensors would miss a `step`
+   that knows a parameter by `id` or through a variable. So the reference runs on the program's own `Parameter` objects, whose data are
+   swapped for tensors of at most 12 along each axis. If `step` raises on those, it gets the true shapes. A rate of 0, as at the start of a warm-up, is raised for the trial.
+2. **Each update** must leave the replica's groups and attributes as a step with no tensor leaves them. That catches a shared estimate, even one that begins late.
+3. **If the trial's fifth step,** which has no gradients, moves anything, then a real step in which a parameter has no gradient is refused.
+
+What is left: a `step` that couples tensors only through local variables, and only after its fourth step. The manual says so.
+
+## Its state
+
+A piece has arrays of fixed shapes. An unknown state also has plain numbers, lists, and tensor subclasses.
+It is flattened as a checkpoint's values are, and the tree goes into one more array, as text with room to grow.
+Keeping the tree in each worker instead would need a trial update of each tensor in every new worker, and `export` could not rebuild the state.
