@@ -33,7 +33,7 @@ class SteadyWorker(SlowWorker):
     def _claims(self, go):
         for slots in super()._claims(go):
             if slots:
-                self._due_s = SLOT_S * self.agent.home.slowness
+                self._due_s = 50 if (self.step, *slots) == self.job.long_slot else SLOT_S
                 self.job.computed[self.step][self.agent].update(slots)
             yield slots
 
@@ -53,7 +53,7 @@ class SteadyAgent(ChurnAgent):
 class Pool(ShardedJob):
     """It has the default time-outs, and no machine comes back. `STEP` has just begun."""
 
-    AGENT, start_s = SteadyAgent, 30
+    AGENT, start_s, long_slot = SteadyAgent, 30, None
 
     def __init__(self, *, memory=0, copies=3, workers=1, coordinators=1, audit=0):
         self.computed = defaultdict(lambda: defaultdict(Counter))  # By step and agent.
@@ -116,3 +116,35 @@ def test_the_last_holder_of_a_piece_gets_its_time_out_though_a_link_has_failed()
     first.member.unreachable(holder.machine, "it was reset")
     job.reach(STEP + 1)
     assert holder.machine in job.history.view.machines
+
+
+def ends_step(job, *gone):
+    """Returns how long the step took. No survivor has computed a slot twice."""
+    survivors = set(job.agents()).difference(gone)
+    took_s = job.reach(STEP + 1)
+    computed = sum((job.computed[STEP][each] for each in survivors), Counter())
+    assert computed == Counter(range(job.slots))
+    job.reach(STEP + 3)
+    return took_s
+
+
+def test_a_hung_worker_is_replaced_once_the_step_is_a_step_late():
+    job = Pool(memory=2 * GRADIENT)
+    job.world.run(5)
+    job.agents()[3].local_workers[0].pause(10_000)
+    assert job.reach(STEP + 1) < 3.4 * STEP_S
+
+
+def test_a_slot_that_is_long_on_any_machine_costs_one_worker():
+    job = Pool()
+    job.long_slot = STEP, 20
+    job.reach(STEP + 1)
+    assert sum("hung" in each.reason for each in job.history.recent_views) == 1
+
+
+def test_a_worker_that_stalls_for_less_than_a_step_is_waited_for():
+    job = Pool()
+    job.world.run(5)
+    job.agents()[3].local_workers[0].pause(0.9 * STEP_S)
+    ends_step(job)
+    assert job.history.view.number == 1

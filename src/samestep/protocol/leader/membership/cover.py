@@ -33,6 +33,7 @@ from samestep.core.roles import Role
 from samestep.protocol.history import History
 from samestep.protocol.layout import contributors, seats_of
 from samestep.protocol.leader.membership.entrants import Entrants
+from samestep.protocol.leader.membership.hung_holders import HungHolders
 from samestep.protocol.leader.membership.laggards import Laggards
 from samestep.protocol.leader.membership.roles import Move, Roles
 from samestep.protocol.leader.membership.roster import Roster
@@ -73,6 +74,7 @@ class Cover:
         self.needs_parts = False  # See `Following`.
         self.lateness = Lateness(history)
         self.entrants = Entrants(history, self.lateness)
+        self.hung_holders = HungHolders()
         self._history, self._roster = history, roster
         self._needs_all_at: int | None = None
         self._recalls_at: int | None = None
@@ -152,7 +154,7 @@ class Cover:
 
     @property
     def covers_late(self) -> bool:
-        """A sharded step frees its gradients, so covering would cost more than most waits."""
+        """A sharded job's follower cannot catch up. See `hung_holders.py`."""
         return self.is_allowed and self._history.sharding is None
 
     def is_on(self, step: int) -> bool:

@@ -9,10 +9,13 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from samestep.core.messages.agents import Action, Heartbeat
+from samestep.core.messages.agents import Action, Evict, Heartbeat
+from samestep.core.reduce.spec import spell
 from samestep.protocol.leader.integrity.audits import extra_work
 from samestep.protocol.leader.membership.cover import Cover, Relief
+from samestep.protocol.leader.recovery.carried import moves_keeper
 from samestep.protocol.leader.recovery.roll_call import EndOfView
+from samestep.protocol.leader.recovery.shards import are_whole
 from samestep.protocol.leader.term import Term
 
 _CHECKPOINT_STEPS = 3  # Copying the state for a checkpoint may take as long as this many steps.
@@ -79,7 +82,7 @@ class CoverReview:
         term, cover, lateness = self._term, self._cover, self._cover.lateness
         step, now = term.directive.step, term.port.now()
         if not cover.covers_late:
-            return self._link_fault()
+            return self._link_fault() or self._hung_holder()
         if cover.waits_in_vain(step) and not self._left:
             return EndOfView("the others cover for workers that have yet to join", planned=True)
         agents = [machine.id for machine in cover.contributors]
@@ -89,9 +92,7 @@ class CoverReview:
         stateless = [x for x in cover.without_state() if x not in cover.following] if is_due else []
         if relief := self._of_late(stateless):
             return relief
-        work = cover.work(step) + _CHECKPOINT_STEPS * (term.checkpoint_schedule.step is not None)
-        overdue_s = lateness.overdue_s(now - self._opened_at, work=work + extra_work(term))
-        overdue_s *= not cover.recalls(step)
+        overdue_s = self._overdue_s * (not cover.recalls(step))
         suspects = self._blamed.keys() | self._silent(agents)
         if not (overdue_s or suspects):
             self._poll = None
@@ -112,6 +113,36 @@ class CoverReview:
                 return None
         self._poll = _Poll(self._ask(), now)
         return None
+
+    @property
+    def _overdue_s(self) -> float:
+        term, cover = self._term, self._cover
+        work = cover.work(term.directive.step) + extra_work(term)
+        work += _CHECKPOINT_STEPS * (term.checkpoint_schedule.step is not None)
+        return cover.lateness.overdue_s(term.port.now() - self._opened_at, work=work)
+
+    def _hung_holder(self) -> EndOfView | None:
+        term, cover, step = self._term, self._cover, self._term.directive.step
+        runs = term.directive.action is Action.RUN and cover.is_on(step)
+        if not (runs and term.history.sharding and (overdue_s := self._overdue_s)):
+            return None
+        heard, policy = self._since(self._opened), term.roster.policy
+        late_steps = overdue_s / cover.lateness.usual_s
+        hung = cover.hung_holders.among(heard, step, late_steps, policy.machine_timeout_s)
+        agents = {each.machine.id for each in hung}
+        rest = {each.machine.id: each for each in heard if each.machine.id not in agents}
+        is_safe = len(heard) == len(cover.contributors) and len(rest) > 1
+        if not (
+            hung and is_safe and cover.may_lose(agents) and are_whole(term.history, step, rest)
+        ):
+            return None
+        if moves_keeper(term.history, policy, agents):
+            return None
+        cover.hung_holders.replaced(step)
+        for each in hung:
+            term.port.send(each.machine.id, Evict(term.directive.view, each.activity.busy))
+        ranks = spell(rank for each in hung for rank in each.activity.busy)
+        return EndOfView(f"ranks {ranks} hung for {min(x.activity.quiet_s for x in hung):.0f} s")
 
     def _ask(self) -> int:
         """Calls for reports, and returns that directive's serial."""
