@@ -149,6 +149,7 @@ Each file here records one design decision: the problem, the options with their 
 - [Rebuilding the large step](large-step.md)
 - [The large target on real machines](large-target.md)
 - [A sharded job lends its weights, and takes no snapshot](lent-weights.md)
+- [A sharded newcomer reads from everybody, and proves itself first](weights-from-everybody.md)
 - [Where the pieces of sharded state lie](placement.md)
 - [What a sharded job's machine really holds](sharded-memory.md)
 - [A sharded step: the update comes before the commit](sharded-step.md)

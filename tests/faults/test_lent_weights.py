@@ -114,6 +114,17 @@ def test_a_donor_computes_its_slots_while_it_gives(make, balance):
     job.require_model()
 
 
+def test_a_newcomer_reads_from_every_donor_and_proves_itself_beside_the_step(make):
+    job = make(Lending, machines=3, program={"balance": True})
+    step, _, reader, body = job.first_loan(job.lose_a_worker)
+    reader.release()
+    new = job.passed("joining")[-1]
+    job.until(lambda: new in job.passed("computed", step), "the proof, while a donor computes")
+    assert job.passed("lending", step, 0) and job.passed("lending", step, 1)
+    body.release()
+    job.require_model()
+
+
 def test_a_donor_whose_step_function_moves_the_weights_gives_them_first(make):
     job = make(Lending, machines=3, program={"shifts": True})
     step, rank, reader, body = job.first_loan(job.lose_a_worker)

@@ -5,9 +5,10 @@ from unittest.mock import patch
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from samestep.core import blocks
-from samestep.core.entries import Machine, StateSource, View
+from samestep.core.entries import Machine, Placement, Shards, StateSource, View
 from samestep.core.listing import Listing
 from samestep.core.messages.blocks import BlockPart, Label
 from samestep.protocol.member.blocks import assembly, download
@@ -78,23 +79,28 @@ class Host:
 
 
 class Cluster:
-    def __init__(self, zones):
+    def __init__(self, zones, *, is_sharded=False):
+        self.is_sharded = is_sharded
         self.world, self.views, self.messages, self.waiting = World(0), 0, 0, 0
         self.machines = tuple(Machine(n, f"a{n}", 1, "", zone) for n, zone in enumerate(zones))
         self.hosts = [Host(self, machine) for machine in self.machines]
         self.sent, self.read, self.damage = Counter(), Counter(), []
         self.tamper = lambda message, payload: payload
+        self.own = lambda host, state: state
 
     def begin_view(self, donors=(0,), state=STATE, sizes=(), source=StateSource.LIVE):
         self.views, self.state, self.waiting = self.views + 1, state, 0
         needy = tuple(each.id for each in self.machines if each.id not in donors)
         givers = tuple(self.machines[each] for each in donors[:16])
         view = View(self.views, self.machines, 5, source, 1, givers, needy, (), "", 0, shared="s")
+        view = (
+            replace(view, shards=Shards(0, Placement(1, (), ()), ())) if self.is_sharded else view
+        )
         for host in self.hosts:
             host.swarm.begin_view(self.views)
             host.state, host.sends_until = state, 0.0
             if host.machine.id in donors and source is StateSource.LIVE:
-                host.swarm.offer(LABEL, state, sizes)
+                host.swarm.offer(LABEL, self.own(host, state), sizes)
             else:
                 self.waiting += 1
                 stored = Stored(5, 1, pytest.fail)
@@ -127,6 +133,28 @@ def test_a_state_enters_each_zone_that_lacks_it_once(donors, crossings):
     cluster = Cluster("abc" * 5).begin_view(donors)
     assert cluster.copies() < 1.2
     assert sum(n for (a, b), n in cluster.sent.items() if a.zone != b.zone) == crossings * GIB
+
+
+@pytest.mark.parametrize("newcomers", [1, 2, 7, 16])
+def test_a_sharded_jobs_donors_give_one_copy_together(newcomers):
+    cluster = Cluster([""] * (16 + newcomers), is_sharded=True).begin_view(range(16))
+    assert cluster.copies() < 1.3
+    given = Counter()
+    for (sender, _), size in cluster.sent.items():
+        given[sender.id] += size
+    assert [given[each] for each in range(16)] == [GIB / 16] * 16
+    assert given.total() == newcomers * GIB
+
+
+@pytest.mark.parametrize("zones", ["a" * 5, "a" * 9, "abc" * 3, "aabbccccc"])
+def test_what_one_of_them_lacks_comes_from_the_one_that_made_the_list(zones):
+    def with_own_header(host, state):
+        is_first = zones.index(host.machine.zone) == host.machine.id
+        return state if is_first else np.concatenate([state[: GIB // 4] ^ 1, state[GIB // 4 :]])
+
+    cluster = Cluster(zones, is_sharded=True)
+    cluster.own = with_own_header
+    cluster.begin_view(range(4)).copies()
 
 
 @pytest.mark.parametrize("zones", ["a", "aa", "a" * 21, "abc" * 4])

@@ -405,8 +405,11 @@ class Loop:
             with session.holding_shares():
                 if go.assignment.duty and not self_check.handed_over:
                     self._repeat(body, run, go.assignment.duty.repeated)
+                # The body may wait for the step's end, and the others would then wait for this.
+                if go.assignment.proof is not None and go.assignment.shared == ():
+                    work = self._stand_in(body, run, go.assignment.proof)
                 value = self._run_body(body, step, run)
-                work = run.work if 0 in run.held.slots else None
+                work = run.work if 0 in run.held.slots else work
                 if go.assignment.proof is not None and work is None:
                     work = self._stand_in(body, run, go.assignment.proof)
         now = None

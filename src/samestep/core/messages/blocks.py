@@ -46,4 +46,13 @@ class BlockPart(Record, frozen=True, tag=True):
     offset: int
 
 
-OfBlocks = ListRequest | BlockList | BlockRequest | BlockPart
+class BlocksLacking(Record, frozen=True, tag=True):
+    """The sender's bytes under that label do not have these blocks, which it was asked for."""
+
+    view: int
+    label: Label
+    sender: int
+    blocks: tuple[Block, ...]
+
+
+OfBlocks = ListRequest | BlockList | BlockRequest | BlockPart | BlocksLacking

@@ -14,7 +14,14 @@ import numpy as np
 from samestep.core.blocks import Block
 from samestep.core.entries import Machine
 from samestep.core.listing import Listing
-from samestep.core.messages.blocks import BlockList, BlockPart, BlockRequest, Label, ListRequest
+from samestep.core.messages.blocks import (
+    BlockList,
+    BlockPart,
+    BlockRequest,
+    BlocksLacking,
+    Label,
+    ListRequest,
+)
 from samestep.core.messages.workers import Fill
 from samestep.core.reduce.combine import Bytes
 from samestep.protocol.member.blocks.assembly import Assembly
@@ -80,11 +87,13 @@ class Download:
         if self.assembly is not None and self.assembly.changed == self._advance:
             self.assembly.changed = lambda: None  # Or the memory would wait for the collector.
 
-    def receive(self, message: BlockList | BlockPart, payload: Bytes) -> None:
+    def receive(self, message: BlockList | BlockPart | BlocksLacking, payload: Bytes) -> None:
         if isinstance(message, BlockList):
             if self.assembly is None:
                 self._enclosed = (message.sender, payload) if len(payload) else None
                 self._open(message.blocks)
+        elif isinstance(message, BlocksLacking):
+            self._ask_origin(message)
         elif (parts := self._parts.get(block := message.block)) is not None:
             parts[message.offset] = payload
             if sum(map(len, parts.values())) >= block.size:
@@ -151,6 +160,16 @@ class Download:
                     blocks.append(block)
             if blocks:
                 self._request(source, tuple(blocks))
+
+    def _ask_origin(self, lacking: BlocksLacking) -> None:
+        """Donors may differ in their headers and their carried data."""
+        origin = self._order.route.origin
+        if origin is None or origin.id == lacking.sender or self._unasked is None or self._is_over:
+            return
+        blocks = [each for each in lacking.blocks if self._parts.pop(each, None) is not None]
+        self._owed[lacking.sender] -= sum(each.size for each in blocks)
+        self._unasked.setdefault(origin, deque()).extendleft(reversed(blocks))
+        self._ask()
 
     def _ask_worker(self, assembly: Assembly) -> None:
         """Blocks travel while the workers start, since none may turn out to have any."""

@@ -6,6 +6,9 @@ However many they are, that takes the time of one copy, and of two blocks for ea
 
 Each zone has its own two trees, and only their roots talk across a border. A block spreads from the
 machine where it enters, so a machine always asks its neighbour on the way there.
+
+A sharded job's donors copy nothing, and need their links for gradients. So there all of a zone's
+donors give one copy together, each a few blocks. See journal/weights-from-everybody.md.
 """
 
 from collections.abc import Sequence
@@ -21,6 +24,7 @@ class Route(NamedTuple):
     """The blocks are dealt to lanes. A machine that is its own source reads a checkpoint."""
 
     lanes: tuple[Machine, ...]
+    origin: Machine | None = None  # The donor that makes the list, and so has what others lack.
 
     @property
     def lister(self) -> Machine:
@@ -39,24 +43,32 @@ def route(view: View, me: Machine) -> Route:
     if view.source is StateSource.CHECKPOINT and view.shared and readers:
         trees = _trees(view.machines)
         return Route(tuple(_towards(tree, me, reader) for reader in readers for tree in trees))
-    for donor, takers in takers_by_donor(view).items():
+    for donors, takers in _copies(view).items():
         if me in takers:
             # A lone donor outside the view is asked by the first alone, as no other link may work.
-            is_far = view.donors == (donor,) and not readers
+            is_far = len(view.donors) == 1 and not readers
             first = next((each for each in takers if each.id == view.needy[0]), me)
-            hops = (_towards(x, me, first if is_far else x[0][0]) for x in _trees(takers))
-            return Route(tuple(donor if hop == me else hop for hop in hops))
+            hops = [_towards(x, me, first if is_far else x[0][0]) for x in _trees(takers)]
+            return Route(tuple(x if hop == me else hop for x in donors for hop in hops), donors[0])
     return Route((me,))
 
 
 def takers_by_donor(view: View) -> dict[Machine, list[Machine]]:
+    return {donor: takers for donors, takers in _copies(view).items() for donor in donors}
+
+
+def _copies(view: View) -> dict[tuple[Machine, ...], list[Machine]]:
     """A zone's needy machines take its donors in turn. If it has none, all share one copy."""
     machines = {each.id: each for each in view.machines}
-    takers: dict[Machine, list[Machine]] = {}
+    takers: dict[tuple[Machine, ...], list[Machine]] = {}
     zones, served = _by_zone([machines[x] for x in view.needy]), {x.zone for x in view.donors}
+    lends = view.shards is not None and view.source is StateSource.LIVE
+    lenders = [x for x in view.donors if lends and x.id in machines and x.id not in view.behind]
     for number, zone in enumerate(sorted(zones, key=lambda zone: zone[0].zone not in served)):
-        near = [each for each in view.donors if each.zone == zone[0].zone]
-        donors = near or [view.donors[-1 - number % len(view.donors)]]
+        givers = [each for each in view.donors if each.zone == zone[0].zone]
+        givers = givers or [view.donors[-1 - number % len(view.donors)]]
+        together = tuple(x for x in lenders if x.zone == givers[0].zone)
+        donors = [together] if together else [(each,) for each in givers]
         for turn, machine in enumerate(zone):
             takers.setdefault(donors[turn % len(donors)], []).append(machine)
     return takers

@@ -10,7 +10,7 @@ that kind starts from them. A lost message ends the view, so there is no timer h
 
 from collections.abc import Callable, Sequence
 from functools import partial
-from itertools import accumulate, pairwise
+from itertools import accumulate, filterfalse, pairwise
 
 from samestep.core.blocks import Block, block_of, cuts
 from samestep.core.entries import Machine
@@ -18,6 +18,7 @@ from samestep.core.messages.blocks import (
     BlockList,
     BlockPart,
     BlockRequest,
+    BlocksLacking,
     Label,
     ListRequest,
     OfBlocks,
@@ -199,7 +200,7 @@ class Swarm:
                 self._entry(label).takers.setdefault(message.sender, []).extend(message.blocks)
             case BlockRequest() if entry:
                 entry.takers.pop(message.sender, None)
-            case BlockList() | BlockPart() if entry and entry.download:
+            case BlockList() | BlockPart() | BlocksLacking() if entry and entry.download:
                 entry.download.receive(message, payload)
         self._serve(label)
 
@@ -218,6 +219,7 @@ class Swarm:
                 if enclosed is None:
                     entry.takers.setdefault(machine, [])
         for machine, awaited in entry.takers.items():
+            self._refuse(label, machine, awaited, assembly.places.__contains__)
             for block in filter(assembly.have.__contains__, awaited):
                 for offset, part in assembly.parts_of(block).items():
                     send(machine, BlockPart(*head, block, offset), part)
@@ -234,6 +236,16 @@ class Swarm:
             send(machine, BlockList(*head, loan.blocks))
             entry.takers.setdefault(machine, [])
         for machine, awaited in entry.takers.items():
-            for block in filter(loan.has, awaited):
+            self._refuse(label, machine, awaited, loan.has)
+            for block in awaited:
                 loan.read([block], partial(pass_on, machine, block))
-            awaited[:] = [each for each in awaited if not loan.has(each)]
+            awaited.clear()
+
+    def _refuse(
+        self, label: Label, machine: Machine, awaited: list[Block], has: Callable[[Block], bool]
+    ) -> None:
+        """Takes the blocks that this machine will never have out of `awaited`, and says so."""
+        if lacking := tuple(filterfalse(has, awaited)):
+            awaited[:] = filter(has, awaited)
+            message = BlocksLacking(self._view, label, self._me.id, lacking)
+            self._port.network.to_peer(machine, message)
