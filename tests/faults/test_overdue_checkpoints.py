@@ -30,8 +30,8 @@ def test_a_pause_drops_a_silent_machine_and_its_checkpoint_can_be_resumed_from(m
     trap.release(), late.release()
     job.start()
     assert ends_as_without_faults(job, fault_free)
-    views, saved = job.ledger(View), {each.step for each in job.ledger(Checkpoint)}
-    paused = {each.start for each in views if "overdue" in each.reason}
+    views = job.ledger(View)
+    paused = {each.step for each in job.ledger(Checkpoint) if each.paused}
     resumed = next(each for each in views if each.source is StateSource.CHECKPOINT)
-    assert resumed.start in paused & saved and resumed.start > 20
+    assert resumed.start in paused and resumed.start > 20
     assert any(len(each.machines) == 2 for each in views)

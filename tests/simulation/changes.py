@@ -90,8 +90,7 @@ def simulate_pauses(world):
             super().__init__(world, policy=replace(policy, checkpoint_every_s=0.2), **options)
 
         def left(self, agent, exit_order):
-            reasons = (each.reason for each in self.referee.passes.views)
-            world.events["pause"] = sum("overdue" in each for each in reasons)
+            world.events["pause"] = sum(x.paused for x in self.referee.history.recent_commits)
             super().left(agent, exit_order)
 
     with patch.object(CheckpointSchedule, "put_off_s", wrappers.gives(1e9)):

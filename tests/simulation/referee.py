@@ -76,7 +76,7 @@ class Referee:
         self._applied = {}
         self._began = {}  # The last step whose body each worker has begun.
         self._finishers = set()
-        self._late = set()  # The checkpoints that were open, and rightly, when the job went back.
+        self._late = {}  # By step, the tries that were open, and rightly, when the job went back.
         self._finished_at = None  # A paused worker may hear of it while the others replay.
 
     @property
@@ -319,14 +319,18 @@ class Referee:
         Its files may be finished only after the job has gone back.
         """
         reached, who = self._slowest()
-        require(reached >= step or step in self._late, f"checkpoint {step} passed {who} by")
-        self._late.discard(step)
+        schedule, late_try = self._late.pop(step, (None, None))
+        is_late = schedule is not None and schedule.joining is late_try
+        require(reached >= step or is_late, f"checkpoint {step} passed {who} by")
 
     def _note_late_checkpoints(self):
+        """Only that very try is excused, and only if the ledger has the state that it saves."""
+        history = self.history
+        reached = min(self._slowest()[0], max(history.cursor - 1, history.compared_at or 0))
         leaders = (each.leader for each in self._job.ledger.running() if each.leader)
-        begun = {each.term.checkpoint_schedule.step for each in leaders} - {None}
-        reached = min(self._slowest()[0], self.history.cursor - 1)
-        self._late = {step for step in begun if step <= reached or step in self._late}
+        for schedule in (each.term.checkpoint_schedule for each in leaders):
+            if schedule.step is not None and schedule.step <= reached:
+                self._late[schedule.step] = schedule, schedule.joining
 
     def _slowest(self):
         """The step up to which all of the view have run their passes, and who has run no more."""

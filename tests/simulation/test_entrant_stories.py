@@ -167,7 +167,7 @@ def test_an_entrant_keeps_its_slots_across_a_pause_for_a_checkpoint(job, compute
     step = ready_at(job, new) + 1
     with patch.object(running, "clear_the_way", pause):
         comes_to(job, step + 2)
-    assert sum("overdue" in each.reason for each in job.referee.history.recent_views) >= 2
+    assert [each.paused for each in job.referee.history.recent_commits][step:] == [True, True]
     assert computed[step][new] > 2 < computed[step + 1][new]
 
 

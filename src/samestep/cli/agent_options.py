@@ -36,7 +36,12 @@ _ANNOTATIONS: dict[str, object] = {
         float, Option(metavar="SECONDS", help="How long a machine may be silent.")
     ],
     "checkpoint_every": Annotated[
-        float, Option(metavar="SECONDS", help="The longest time between checkpoints.")
+        float | None,
+        Option(
+            metavar="SECONDS",
+            help="The longest time between checkpoints.",
+            show_default="300, or less if a pool finds that it pays",
+        ),
     ],
     "keep_checkpoints": Annotated[
         int, Option(min=2, help="Checkpoints to keep, besides the initial one.")

@@ -124,6 +124,8 @@ class Policy(Record, frozen=True):
     audit: float | None = None  # The share of slots to repeat. See `leader.integrity.audits`.
     # What the program that committed the steps has rebuilt for `until`, as `StateCheck.whole`.
     until_state: int | None = None
+    # `checkpoint_every_s` is then only the most. See `leader.checkpoints.period`.
+    chooses_period: bool = False
 
     @property
     def heartbeat_s(self) -> float:
@@ -388,6 +390,7 @@ class Commit(Record, frozen=True, tag=3):
     collects: bool = False  # As in `Delivered`.
     common: Common | None = None  # None: as in `state`, or else as at the step before.
     dealing: int = 0  # As in `Directive`. Zero up to version 0.6.
+    paused: bool = False  # One dealing of this step was a pause. See `leader.checkpoints.pauses`.
 
 
 class Checkpoint(Record, frozen=True, tag=4):
@@ -406,6 +409,7 @@ class Checkpoint(Record, frozen=True, tag=4):
     delivered: int | None = None  # As `Delivered.step`, when its carried data was taken.
     is_late: bool = False  # That data was taken after this step's function may have changed it.
     lacks: tuple[str, ...] = ()  # What the rerun that wrote it could not restore of that data.
+    paused: bool = False  # Its `state` repeats that of a pause's `Compared`.
 
     @property
     def files(self) -> list[tuple[int, int]]:

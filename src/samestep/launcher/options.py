@@ -27,7 +27,7 @@ class AgentOptions:
     pool: str | None = None
     deadline: float = _DEFAULT.deadline_s
     machine_timeout: float = _DEFAULT.machine_timeout_s
-    checkpoint_every: float = _DEFAULT.checkpoint_every_s
+    checkpoint_every: float | None = None
     keep_checkpoints: int = _DEFAULT.keep_checkpoints
     keep_older: int = 3
     keep_every: int | None = None
@@ -55,7 +55,7 @@ class AgentOptions:
         for name in "deadline", "machine_timeout":
             if not 0 < getattr(self, name) < math.inf:
                 raise UsageError(f"{_flag(name)} must be a positive number of seconds")
-        if not 0 <= self.checkpoint_every < math.inf:
+        if not 0 <= (self.checkpoint_every or 0) < math.inf:
             raise UsageError("--checkpoint-every must be a number of seconds, 0 or more")
         if self.audit is not None and not 0 <= self.audit <= 1:
             raise UsageError("--audit is the share of slots to compute again, from 0 to 1")
@@ -85,12 +85,14 @@ class AgentOptions:
     def policy(self, machines: int) -> Policy:
         if self.min_machines is not None and self.min_machines > machines:
             raise UsageError(f"--min-machines is above the job's {machines} machines")
+        every_s = self.checkpoint_every
         return Policy(
             machines=machines,
             min_machines=_pool_sizes(self.pool)[0] if self.pool else self.min_machines,
             deadline_s=self.deadline,
             machine_timeout_s=self.machine_timeout,
-            checkpoint_every_s=self.checkpoint_every,
+            checkpoint_every_s=_DEFAULT.checkpoint_every_s if every_s is None else every_s,
+            chooses_period=every_s is None and self.pool is not None,
             keep_checkpoints=self.keep_checkpoints,
             keep_older=self.keep_older,
             until=self.until,

@@ -404,7 +404,9 @@ class History:
                 if entry.step == self.cursor:
                     self._saved_at_end &= self.old_end is None
                     self._note_metrics(entry)
-                self._note_state(entry.step, entry.state)
+                # Views may have come since the pause, and it says nothing of their workers.
+                if not (entry.paused and entry.step <= (self.compared_at or 0)):
+                    self._note_state(entry.step, entry.state)
                 self._release_checkpoints(index)
             case Trial():
                 self.trial, self.trial_begun = entry, False

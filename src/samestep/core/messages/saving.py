@@ -5,12 +5,16 @@ from collections.abc import Sequence
 from samestep.core.blocks import Block
 from samestep.core.entries import Machine, Record, digest_of
 
+WENT_ON = "the job went on before this machine had all of its share"  # A `Saved.error`.
+
 
 class SavePlan(Record, frozen=True):
     split: bool = False  # Machines that have the shared folder each write a share.
     base: tuple[int, int] | None = None  # An earlier checkpoint, whose blocks will stay.
     edition: int = 0  # In a replay, it puts the files' names beyond any earlier order to delete.
     skipped: int = 0  # So many machines have had their turn as writers, and have failed.
+    is_pause: bool = False  # The step comes after this vote, which so waits for no share.
+    every_s: float | None = None  # The period in force, if the leader has said.
 
 
 class Share(Record, frozen=True):

@@ -34,6 +34,7 @@ class _Request:
     share: tuple[int, int]
     plan: SavePlan
     is_writer: bool
+    dealing: int = 0  # That of its last gathering.
     state: Bytes | None = None
     gathered: Gathered | None = None
     tensors: tuple[Block, ...] = ()  # See `SaveOrder`.
@@ -58,18 +59,34 @@ class CheckpointWriter:
     def saves_soon(self, view: View) -> int:
         """The count of shares, if this machine is likely to be asked for one before long, or 0."""
         context = self._context
-        due_in_s = self._latest_at + context.policy.checkpoint_every_s - context.port.now()
+        every_s = context.directive.plan.every_s or context.policy.checkpoint_every_s
+        due_in_s = self._latest_at + every_s - context.port.now()
         share = self._share(view, split=True) if due_in_s < SAVES_SOON_S else None
         return share[1] if share else 0
 
     def save(self, view: View, step: int, transfer: StateTransfer) -> Gathering | None:
         """Writes once it has the state, and the gathering that it returns has ended.
 
-        A repeated request does nothing.
+        A repeated request does nothing, but that each dealing gathers anew.
         """
-        context, port, me = self._context, self._context.port, self._context.me
-        if (view.number, step) == (self._latest.view, self._latest.step):
+        if (view.number, step) != (self._latest.view, self._latest.step):
+            self._begin(view, step, transfer)
+        context, request = self._context, self._latest
+        if not step or request.dealing == context.dealing:
             return None
+        request.dealing = context.dealing
+
+        def take(gathered: Gathered) -> None:
+            if request.is_writer and not request.is_saving:
+                request.gathered = gathered
+                self._write(request)
+
+        given = context.swarm, context.me, view, context.directive, step, take
+        return Gathering(context.port, *given)
+
+    def _begin(self, view: View, step: int, transfer: StateTransfer) -> None:
+        self.end_attempt()
+        context, port, me = self._context, self._context.port, self._context.me
         directive = context.directive
         working, plan = among_contributors(view, directive.following), directive.plan
         share = self._share(working, split=plan.split)
@@ -85,16 +102,11 @@ class CheckpointWriter:
         if share and not self._ask_worker(view, request):
             transfer.give(partial(self._take_state, request))
 
-        def take(gathered: Gathered) -> None:
-            request.gathered = gathered
-            self._write(request)
-
-        return Gathering(port, context.swarm, me, view, directive, step, take) if step else None
-
     @property
     def holds_vote(self) -> bool:
         """Whether it has yet to get something that other machines keep only until the commit."""
-        gathering, parts = self._context.gathering, self._latest.parts
+        gathering = self._context.gathering
+        parts = [] if self._context.directive.plan.is_pause else self._latest.parts
         return bool(gathering and gathering.is_awaited) or any(x.holds_vote for x in parts)
 
     def advance(self) -> None:
@@ -181,9 +193,19 @@ class CheckpointWriter:
         if (saved.view, saved.step) == (self._latest.view, self._latest.step):
             self._heartbeats.report_saved(saved)
 
-    def end_attempt(self) -> None:
-        """A gathering does not outlive it, so a state that waits for one is freed."""
+    def review_pieces(self) -> None:
+        """Call once a new view has placed them."""
+        if self._latest.pieces is not None:
+            self._latest.pieces.change_view()
+
+    def end_attempt(self, *, same_step: bool = False) -> None:
+        """A gathering does not outlive it, so a state that waits for one is freed.
+
+        The pieces of a save that began in a pause are written on, until the step has passed.
+        """
+        lasts = same_step and self._latest.plan.is_pause
         for part in self._latest.parts:
-            part.end_attempt()
+            if not (lasts and part is self._latest.pieces):
+                part.end_attempt()
         if self._latest.is_writer and self._latest.gathered is None:
             self._latest.state, self._latest.is_saving = None, True

@@ -62,6 +62,7 @@ class Steps:
             self._context.pieces.begin_view(view, machines.index(me) if me in machines else None)
         except MustHalt as halt:
             self._heartbeats.failure = halt.exit_order
+        self.checkpoints.review_pieces()
         self.supplier.begin_view()
         self.follower.fetcher.begin_view()
 
@@ -70,7 +71,9 @@ class Steps:
         context = self._context
         if context.attempt is not None:
             context.attempt.close()
-        context.attempt = None
+        if context.gathering is not None:
+            context.gathering.close()
+        context.attempt = context.gathering = None
         self._port.data.move_to(context.dealing, context.step)
         context.note_progress()
 
@@ -264,6 +267,7 @@ class Steps:
             context.swarm.forget()
         if context.moves is not None:
             context.moves.close()
+        self.checkpoints.end_attempt(same_step=step == context.step)
         if step != context.step:
             take_back(context.swarm, context.pieces, context.step)
             self._earlier = {}
@@ -272,7 +276,6 @@ class Steps:
         context.step, context.attempt, context.transfer = step, None, None
         context.gathering = context.moves = None
         context.pieces.move_to(step)
-        self.checkpoints.end_attempt()
         self._port.data.move_to(context.dealing, step)
         self._port.step_began()
         self.follower.fetcher.move_to(step)

@@ -26,12 +26,13 @@ from samestep.core.entries import Checkpoint, Entry, Halt, Machine, Policy, View
 from samestep.core.errors import Exit
 from samestep.core.listing import LOOSE
 from samestep.core.messages.agents import Heartbeat
-from samestep.core.messages.saving import Join, Saved, SavePlan
+from samestep.core.messages.saving import WENT_ON, Join, Saved, SavePlan
 from samestep.protocol import unsaved
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History
 from samestep.protocol.layout import checkpoint_sharers, checkpoint_writers
-from samestep.protocol.leader.checkpoints.shares import Joining, different_files
+from samestep.protocol.leader.checkpoints.period import Period
+from samestep.protocol.leader.checkpoints.shares import LEFT, Joining, different_files
 from samestep.protocol.retention import File
 
 _LAST_HOPE_DEADLINES = 10  # For a silent writer, once the others have failed.
@@ -47,7 +48,11 @@ class CheckpointSchedule:
     def __init__(self, history: History) -> None:
         self.step: int | None = None  # The checkpoint that is being written.
         self.pauses_at: int | None = None  # See `overdue.py`.
-        self._paused_at: int | None = None
+        self.period = Period(history)
+        self.spoilt_tries = 0  # Those that a fault has ended, since the last that it did not.
+        self._pause_s: float | None = None  # How long its pause took, if all have voted in one.
+        self._request: tuple[int, int] | None = None  # The view and step of the last try.
+        self._is_second_try = False  # For those, after a first that came to nothing.
         self.essential = False  # The job cannot go on, or end, without it.
         self.trouble = ""  # Why the last one was not saved, until one is.
         self._history = history
@@ -75,7 +80,7 @@ class CheckpointSchedule:
         newest = self._history.checkpoints.get(max(self._history.checkpoints, default=0))
         last = self._tried_at or (newest.time if newest else 0.0)
         is_free = self.step is None and self._written is None
-        every_s = min(policy.checkpoint_every_s, _RETRY_S if self._failing_since else inf)
+        every_s = min(self.period.seconds(policy), _RETRY_S if self._failing_since else inf)
         idle_s = abs(date - max(last, newest.time if newest else 0.0))
         is_cheap = idle_s >= max(every_s / _SOONER, self._took_s / _SAVING_SHARE)
         is_early = sooner and is_cheap and not self._failing_since
@@ -96,21 +101,36 @@ class CheckpointSchedule:
         return abs(date - self._put_off[1]) if usable == self._put_off[0] else None
 
     def saves(self, step: int) -> bool:
-        """Whether this view is to. The view of a pause has left it to its writers."""
-        return self.step == step and not (self._carried and step == self._history.cursor)
+        """Whether this dealing is to. After a pause, only a step that has to waits for it."""
+        is_awaited = self.essential and not self._carried
+        return self.step == step and (is_awaited or not self._is_left(step))
 
-    def end_pause(self) -> None:
-        self._paused_at, self.pauses_at = self.pauses_at, None
+    def _is_left(self, step: int) -> bool:
+        """Whether this step's pause has left the rest to the writers."""
+        return self._pause_s is not None and step == self._history.cursor
+
+    def has_tried(self, step: int) -> bool:
+        """Machines answer only one request for a step in each view."""
+        view = self._history.view
+        return view is not None and self._request == (view.number, step)
+
+    def end_pause(self, date: float) -> None:
+        self.pauses_at = None
+        if self.step == self._history.cursor and self._asked and self._pause_s is None:
+            self._pause_s = abs(date - self._tried_at)
 
     def hasten(self) -> None:
         """Makes the next checkpoint due at once."""
         self._tried_at = -inf
 
     def begin(self, step: int, date: float, *, essential: bool) -> None:
+        has_failed = self.step is None and self._answered != self._request
+        self._is_second_try = has_failed and self.has_tried(step)
+        self._request = (view.number, step) if (view := self._history.view) else None
         self.step, self.essential, self._tried_at = step, essential, date
         self._draft = None if step else Checkpoint(0, 0, date)
         self._asked, self._written, self._answered_at = None, None, {}
-        self._confirmed, self._carried = not step, False
+        self._confirmed, self._carried, self._pause_s = not step, False, None
         history, kept = self._history, self._history.retention.kept
         edition = history.length if 0 < step < history.cursor else 0
         base = max(((at, each.digest) for at, each in kept.items() if at < step), default=None)
@@ -154,17 +174,22 @@ class CheckpointSchedule:
         But one that lacks only its writers' answers goes on, since views may be short.
         """
         is_sure = self._confirmed and not self.essential
-        is_past = (self.step or 0) < self._history.cursor or self.step == self._paused_at
+        is_past = (self.step or 0) < self._history.cursor or self._pause_s is not None
         if self.step is not None and not (is_sure and is_past):
-            self.step, self._tried_at = None, 0.0
+            self.call_off()
         self._written, self._carried = None, True
+
+    def call_off(self) -> None:
+        self.step, self._tried_at = None, 0.0
+        self.spoilt_tries += 1
 
     def agreed(
         self, draft: Checkpoint, contributors: View, *, confirmed: bool, compared: bool
     ) -> None:
         """Call when every rank has voted on the step, which lets its checkpoint count."""
-        self._draft, self._asked, self._confirmed = draft, contributors, confirmed
-        self.joining.compared = compared
+        if not self._is_left(draft.step):
+            self._draft, self._asked, self._confirmed = draft, contributors, confirmed
+            self.joining.compared = compared
 
     def confirm(self) -> Checkpoint | None:
         """The states so far are the job's. Returns the entry that has waited for that."""
@@ -175,7 +200,7 @@ class CheckpointSchedule:
         if isinstance(entry, Checkpoint | Halt):
             self._failing_since, self.trouble = 0.0, ""
         if isinstance(entry, Checkpoint):
-            self._written = None
+            self._written, self.spoilt_tries = None, 0
             self._recorded.add(entry.step)
             self.plan = SavePlan() if self.step is None else self.plan
 
@@ -226,6 +251,9 @@ class CheckpointSchedule:
     ) -> Checkpoint | None:
         """The entry to append, once each writer has answered or is late. Raises `MustHalt`."""
         if self.step is None or (draft := self._draft) is None:
+            return None
+        if self._is_second_try:
+            self._setback = f"the first try at the checkpoint of step {self.step} came to nothing"
             return None
         asked, members = self._asked or view, {each.id for each in view.machines}
         # One that has left the view with notice stays for its share. See `departures`.
@@ -281,6 +309,8 @@ class CheckpointSchedule:
             max(self._unsplit - 1, 0),
         )
         self._took_s = abs(date - self._tried_at) - self._history.step_s if step else 0.0
+        if step and not (self._carried or self.essential):
+            self.period.note_save(self._pause_s or 0.0, abs(date - self._tried_at))
         old, self._answered = self._history.checkpoints.get(step) or draft, request
         self._written = replace(
             draft,
@@ -289,6 +319,7 @@ class CheckpointSchedule:
             state=draft.state or old.state,
             names=tuple(sorted({*draft.names, *self._history.names_of(step)})),
             lasting=draft.lasting or old.lasting,
+            paused=self._pause_s is not None,
         )
         return self._written if self._confirmed else None
 
@@ -298,8 +329,12 @@ class CheckpointSchedule:
         """A cause that stays, such as one machine's mount, spoils ever fewer of the tries."""
         if why := self.joining.failure(reports, sharers, policy.deadline_s, date):
             self._setback = f"the checkpoint of step {self.step} was not saved in shares: {why}"
-            lasting = self._setbacks - _SHARDED_RETRIES * bool(self._history.sharding)
-            self._unsplit, self._setbacks = 4**lasting if lasting >= 0 else 0, self._setbacks + 1
+            is_sharded = self._history.sharding is not None
+            # A writer that fetches every piece is still less likely to see the end of its view.
+            if not (is_sharded and self._carried and why in (LEFT, WENT_ON)):
+                lasting = self._setbacks - _SHARDED_RETRIES * is_sharded
+                self._unsplit = 4**lasting if lasting >= 0 else 0
+                self._setbacks += 1
             self.joining.has_failed = True
             if not self.essential:  # Otherwise the step must stay open until the view has ended.
                 self.step, self._tried_at = None, -inf

@@ -3,9 +3,9 @@
 A resume from it must skip no pass. So it is written at one step, and the state is recorded at a
 later one, at both of which every machine with a state votes. Under churn that may never happen.
 
-Once it is overdue, the job therefore *pauses* before each of those steps. It drops the machines
-that are silent, as the time-out soon would, and recalls the other followers. The ranks then save or
-compare their state without computing, which is over too soon for many losses to spoil it.
+Once it is overdue, the job therefore insists on a pause before each of those steps. It drops the
+machines that are silent, as the time-out soon would, and recalls the other followers. A pause is
+over too soon for many losses to spoil it. See `pauses.py`.
 
 It does not pause for a follower that stands still. The checkpoint could come no sooner for that.
 """
@@ -28,7 +28,8 @@ def clear_the_way(term: Term, cover: Cover, step: int, *, is_due: bool) -> bool:
         return False
     put_off_s += cover.lateness.usual_s  # By the next chance.
     least_s = _LEAST_TIMEOUTS * policy.machine_timeout_s
-    waits_s = min(policy.deadline_s, max(_WAITING_PERIODS * policy.checkpoint_every_s, least_s))
+    every_s = schedule.period.seconds(policy)
+    waits_s = min(policy.deadline_s, max(_WAITING_PERIODS * every_s, least_s))
     if put_off_s > max(waits_s, policy.machine_timeout_s):
         schedule.pauses_at = step
         silent_s = cover.lateness.missed_heartbeats * policy.heartbeat_s

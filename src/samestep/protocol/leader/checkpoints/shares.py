@@ -11,6 +11,7 @@ from samestep.core.errors import Exit
 from samestep.core.messages.saving import Join, Saved, Share
 from samestep.protocol.halt import MustHalt
 
+LEFT = "a machine has left with its share"
 _FIRST_SHARE_DEADLINES = 10  # An empty share comes at once, and says nothing of the disk's speed.
 
 
@@ -70,7 +71,7 @@ class Joining:
         if not self.compared:
             return "not every rank has compared its state"
         if not any(x in self.orders if self.orders else x not in self._shares for x in able):
-            return "a machine has left with its share"
+            return LEFT
         # Shares are alike in size, so the time that the others took says what to expect.
         if not any(share.tensors or share.pieces for share in self._shares.values()):
             deadline_s *= _FIRST_SHARE_DEADLINES

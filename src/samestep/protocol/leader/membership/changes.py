@@ -11,8 +11,6 @@ from samestep.protocol.leader.steps.commits import state_check
 from samestep.protocol.leader.term import Term
 from samestep.protocol.tally import Tally
 
-_PAUSE = EndOfView("for a checkpoint that was overdue", planned=True)
-
 
 class Changes:
     def __init__(self, term: Term, cover: Cover, view: View) -> None:
@@ -42,21 +40,6 @@ class Changes:
             self._term.roster.keep_slow()  # A fault in the meantime calls a swap off.
             return None
         return end and end._replace(is_change=True)
-
-    def review_pause(self, step: int) -> None:
-        """Call as a step opens. See `checkpoints.overdue`."""
-        term, schedule = self._term, self._term.checkpoint_schedule
-        is_new = term.recorded_state(step) is None and step not in term.history.marked
-        is_plain = self._cover.is_on(step) and not (self._cover.owes_passes or term.stop_requested)
-        if schedule.pauses_at == step and is_new and is_plain:
-            self.parting = self.parting or _PAUSE
-            self._cover.await_no_silence()
-        else:  # The step is to begin, and a later view must not drop its work.
-            schedule.pauses_at = None
-
-    @property
-    def pauses(self) -> bool:
-        return self.parting is _PAUSE
 
     def _due(self, step: int, *, needs_all: bool, tests: bool) -> EndOfView | None:
         """Between two steps, a new view loses no work."""
@@ -110,7 +93,8 @@ class Changes:
         if voted or not is_late:
             return None
         at_work = sorted(going.difference(cover.following))
-        is_plain = term.directive.action is Action.RUN and not term.directive.save
+        is_essential = term.directive.save and term.checkpoint_schedule.essential
+        is_plain = term.directive.action is Action.RUN and not is_essential
         if is_plain and cover.may_relieve(at_work, step):
             return Relief(tuple(at_work), "a short notice")
         return self._departure()
@@ -124,15 +108,11 @@ class Changes:
         if is_matched and term.history.matching.upto < step:
             return Matched(step, state_check(tally, term.history))
         state = state_check(tally, term.history)
-        is_wanted = self.pauses and term.checkpoint_schedule.needs_check(step)
-        if state and (is_wanted or self._moves_data(end)) and not self._has_recorded_parting:
+        if state and self._moves_data(end) and not self._has_recorded_parting:
             self._has_recorded_parting = True
             return Compared(step, state)
         if not end.has_notice:
             term.roster.replace_slow([x for x in machines if x.id in end.leaving], machines)
-        if self.pauses:
-            term.checkpoint_schedule.end_pause()
-            self._cover.end_recall()
         term.unbegun = step
         return end
 

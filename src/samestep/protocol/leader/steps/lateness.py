@@ -86,4 +86,5 @@ class Lateness:
 
 def _is_plain(before: Commit, commit: Commit) -> bool:
     """Or else each fault would lengthen the wait for the next."""
-    return before.dealing == commit.dealing and not (commit.audited and commit.audited.passed)
+    has_one_dealing = commit.dealing == before.dealing + commit.paused
+    return has_one_dealing and not (commit.audited and commit.audited.passed)

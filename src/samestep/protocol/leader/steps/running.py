@@ -25,6 +25,7 @@ from samestep.core.messages.agents import (
 )
 from samestep.protocol.layout import among_contributors, may_leave_one, vote_heads
 from samestep.protocol.leader.checkpoints.overdue import clear_the_way
+from samestep.protocol.leader.checkpoints.pauses import Pauses
 from samestep.protocol.leader.integrity import odd_states, proofs, retries, suspects
 from samestep.protocol.leader.integrity.audits import Audits
 from samestep.protocol.leader.membership import departures, entering, first_rank
@@ -60,6 +61,7 @@ class Running:
         self._misfit: Heartbeat | None = None  # The first that has one.
         self._other_retry: ExitOrder | None = None  # Likewise.
         self._witness: int | None = None
+        self._opened_at = 0.0
         self._hashes = self._marks = False
         # A machine that may be left alone needs a checkpoint, from which its passes can be matched.
         self._may_leave_one = may_leave_one(view)
@@ -71,7 +73,7 @@ class Running:
         self._self_test_step = proofs.self_test_step(
             term.history, view, term.roster.policy, term.member_heartbeats
         )
-        self._changes = Changes(term, cover, view)
+        self._changes, self._pauses = Changes(term, cover, view), Pauses(term, cover, view)
         if shards.is_at_risk(term.history, view):
             term.checkpoint_schedule.hasten()
         term.routing_choice.enter_view(view)
@@ -88,9 +90,10 @@ class Running:
         is_new = view.start in (term.unbegun, term.checkpoint_schedule.pauses_at)
         is_new &= view.start == term.history.cursor > view.ahead
         if view.source is StateSource.LIVE and is_new:
-            self._changes.review_pause(view.start)
             schedule, date = term.checkpoint_schedule, term.port.date()
-            if schedule.due(term.roster.policy, date) and not self._cover.owes_passes:
+            due = schedule.due(term.roster.policy, date)
+            self._pauses.review(view.start, is_due=due)
+            if due and not self._cover.owes_passes:
                 schedule.begin(view.start, date, essential=False)
         term.tell_all(self._open(view.start), view)
 
@@ -106,7 +109,7 @@ class Running:
 
     @property
     def is_parting(self) -> bool:
-        return self._changes.parting is not None
+        return self._changes.parting is not None or self._pauses.is_on
 
     def welcome(self, heartbeat: Heartbeat) -> None:
         if heartbeat.policy != self._term.roster.policy and not heartbeat.enlisted:
@@ -177,7 +180,10 @@ class Running:
             if not monitor.fault and (end := self._review.follower_needed()):
                 return end
             elapsed_s, voted = term.port.now() - self._opened_at, self._all_voted
-            if not monitor.fault and (due := self._changes.review_notices(elapsed_s, voted=voted)):
+            if not (monitor.fault or voted) and self._pauses.is_too_long(elapsed_s):
+                return self._end_pause()
+            is_free = not (monitor.fault or self._pauses.is_on)
+            if is_free and (due := self._changes.review_notices(elapsed_s, voted=voted)):
                 return self._deal_again(due) if isinstance(due, Relief) else due
             if term.stop_requested and not (term.directive.check or self._all_voted):
                 self._nears_stop = True  # If every rank hears in time, the stop saves this step.
@@ -192,10 +198,10 @@ class Running:
                 self._tally.lack_a_rank()
             if reason := donors.doubt(self._tally, term.history, term.roster.policy):
                 return EndOfView(reason, spoils_workers=True)
-            if self._changes.pauses and must_save_first(
-                term, self._view, self._tally, self._stopping
-            ):
-                return EndOfView(monitor.fault) if monitor.fault else None
+            if self._pauses.is_on:
+                if must_save_first(term, self._view, self._tally, self._stopping):
+                    return EndOfView(monitor.fault) if monitor.fault else None
+                return self._pauses.to_record(self._tally) or self._end_pause()
             if self.is_parting:
                 return self._changes.part(self._tally)
             slots = term.directive.slots
@@ -220,6 +226,7 @@ class Running:
             )
             if isinstance(closed, Commit):
                 closed = self._audits.stamped(closed, self._tally)
+                closed = replace(closed, paused=self._pauses.last_at == closed.step)
             if isinstance(closed, Commit) and (written := self._tally.findings.written):
                 new = (name for name in written if name not in term.history.written)
                 closed = replace(closed, written=tuple(new))
@@ -236,25 +243,48 @@ class Running:
         due = self._review.contributor_late()
         return self._deal_again(due) if isinstance(due, Relief) else due
 
+    def _end_pause(self, covered: tuple[int, ...] = ()) -> EndOfView | None:
+        """Opens the step itself, without the machines that are `covered`."""
+        term, step, opened_at = self._term, self._term.directive.step, self._opened_at
+        self._pauses.end()
+        if self._monitor.fault:
+            return EndOfView(self._monitor.fault)
+        self._cover_for(covered)
+        self._tally = self._last_tally
+        term.tell_all(self._open(step))
+        self._opened_at = opened_at
+        return None
+
+    def _cover_for(self, agents: tuple[int, ...]) -> None:
+        """Begins a new dealing. A save that needs these machines' votes moves to a later step."""
+        term = self._term
+        for agent in agents:
+            self._cover.roles.cover(agent)
+        self._agreement.put_off(agents)
+        if agents and term.checkpoint_schedule.saves(term.directive.step):
+            term.checkpoint_schedule.call_off()
+        term.next_dealing()
+
     def _deal_again(self, relief: Relief) -> EndOfView | None:
-        """A checkpoint's writers are fixed, and a stop needs every rank. So those take a view."""
+        """A stop needs every rank, and so does a checkpoint that cannot wait. Those take a view."""
         term, agents, step = self._term, relief.agents, self._term.directive.step
         addresses = ", ".join(term.members[agent].address for agent in agents[:3])
         reason = f"the others cover for {addresses}{' and others' * (len(agents) > 3)}"
-        if self._changes.pauses:
+        if self._pauses.is_overdue:
             for agent in agents:
                 term.roster.forget(agent)
             return EndOfView(f"the machine at {term.members[agents[0]].address} went silent")
         self._cover.end_recall()
-        if term.directive.action is not Action.RUN or term.directive.save or term.stop_requested:
+        is_essential = term.directive.save and term.checkpoint_schedule.essential
+        runs = term.directive.action is Action.RUN or self._pauses.is_on
+        if not runs or is_essential or term.stop_requested:
             return EndOfView(reason, planned=True)
         if term.directive.audit and term.directive.audit.is_whole:  # Its duties follow the slots.
             return EndOfView(reason, planned=True)
-        for agent in agents:
-            self._cover.roles.cover(agent)
-        self._agreement.put_off(agents)
-        term.next_dealing()
         term.port.note(f"step {step}: {reason}, after {relief.cause}")
+        if self._pauses.is_on:
+            return self._end_pause(agents)
+        self._cover_for(agents)
         term.tell_all(self._deal(step))
         return None
 
@@ -300,8 +330,9 @@ class Running:
             return end
         if term.balances:
             cover.next_step(step)
-            self._changes.review_pause(step)
-        due &= self._changes.pauses or not self.is_parting
+        due &= not self.is_parting
+        if term.balances and not self.is_parting:
+            self._pauses.review(step, is_due=due)
         if (due or self._saves_replay(step, date)) and not cover.owes_passes:
             term.checkpoint_schedule.begin(step, date, essential=False)
         term.announce(self._open(step))
@@ -330,7 +361,7 @@ class Running:
         """A notice may not outlast the rest of a sharded step and then its checkpoint."""
         term, step, schedule = self._term, self._term.directive.step, self._term.checkpoint_schedule
         is_new = self._view.ahead < step == term.history.cursor and not self._tally.machines
-        is_free = schedule.step is None and not term.directive.save
+        is_free = schedule.step is None and not (term.directive.save or schedule.has_tried(step))
         if term.history.sharding and term.directive.action is Action.RUN and is_new and is_free:
             schedule.begin(step, term.port.date(), essential=False)
             term.tell_all(replace(term.directive, save=True, plan=schedule.plan))
@@ -341,7 +372,7 @@ class Running:
         is_usable = step <= term.history.checks.provable and policy.recover is not Recover.ORIGIN
         is_usable &= step > self._view.ahead  # None can be made without the survivor.
         is_free = policy.until is None and not term.stop_requested
-        is_long = abs(date - self._view.time) >= policy.checkpoint_every_s
+        is_long = abs(date - self._view.time) >= term.checkpoint_schedule.period.seconds(policy)
         is_due = is_usable and is_free and is_long and term.checkpoint_schedule.due(policy, date)
         return is_due and may_save(term, step)
 
@@ -418,6 +449,8 @@ class Running:
         # A witness that has not begun the step can hash slot 0 alone, which makes the proof short.
         is_short = not term.balances and self._witness == 0 and term.unbegun == step
         self._hashes, term.unbegun = is_short or bool(self._unproven_followers()), None
+        if self._pauses.is_on:
+            term.unbegun = step
         if last and keeps_work:  # A new follower can wait a step, and the others keep their runs.
             self._hashes = last.hashes
         return self._directive_for(step)
@@ -477,7 +510,11 @@ class Running:
             replayed=step < history.cursor,
             admit=self._admitting,
             save=term.checkpoint_schedule.saves(step) and step >= ahead,
-            plan=term.checkpoint_schedule.plan,
+            plan=replace(
+                term.checkpoint_schedule.plan,
+                is_pause=self._pauses.is_on,
+                every_s=term.checkpoint_schedule.period.seconds(policy),
+            ),
             routing=replace(routing, trial=None) if cover.following else routing,
             check=policy.keeps(step)
             or self._nears_stop
@@ -485,6 +522,7 @@ class Running:
             or history.suspects.compares_states
             or step in history.marked
             or action is Action.CLOSE
+            or step == self._pauses.last_at
             or matched < ahead <= step
             or (step == self._self_test_step and (not term.balances or may_leave_one(self._view)))
             or term.recorded_state(step) is not None
@@ -528,6 +566,7 @@ class Running:
 
     def _learn_from_step(self) -> None:
         term, tally, now = self._term, self._tally, self._term.port.now()
+        term.checkpoint_schedule.period.step_s = now - self._opened_at
         term.deadlines.passed(term.directive.step, now - self._opened_at, term.roster.policy)
         term.roster.step_passed(self._cover.contributors, replay=term.directive.replayed)
         if term.directive.action is Action.RUN and term.directive.step >= self._view.ahead:

@@ -11,6 +11,7 @@ from functools import partial
 from itertools import accumulate, pairwise
 
 from samestep.core.blocks import Block
+from samestep.core.messages.saving import WENT_ON
 from samestep.core.reduce.combine import Bytes
 from samestep.protocol.member.blocks.loan import Loan
 from samestep.protocol.member.context import Context
@@ -61,7 +62,7 @@ class LentSaving:
 
     def end_attempt(self) -> None:
         if not self._is_read:
-            self._fail("the job went on before this machine had read the weights")
+            self._fail(WENT_ON)
 
     def _take_all(self, state: Bytes) -> None:
         self._end_loan()

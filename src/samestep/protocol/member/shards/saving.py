@@ -18,6 +18,7 @@ from samestep.core.blocks import Block
 from samestep.core.entries import Placement, View
 from samestep.core.errors import Exit
 from samestep.core.messages.blocks import Label
+from samestep.core.messages.saving import WENT_ON
 from samestep.core.reduce.combine import Bytes
 from samestep.core.shards.budget import least_batch, least_memory
 from samestep.core.shards.placement import holders, holders_of
@@ -102,7 +103,12 @@ class PieceSaving:
 
     def end_attempt(self) -> None:
         if self._own or self._foreign or self._fetching:
-            self._end("the job went on before this machine had all the pieces")
+            self._end(WENT_ON)
+
+    def change_view(self) -> None:
+        """The step is the same, and so are the pieces that this machine still has."""
+        if self._foreign or self._fetching or self._own - self._context.pieces.held.keys():
+            self._end(WENT_ON)
 
     def _fetched(self, label: Label, data: Bytes) -> None:
         self._fetching -= 1

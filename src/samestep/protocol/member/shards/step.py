@@ -195,7 +195,7 @@ class ShardedStep:
         voters = self._local_workers.voters
         runs = [worker.run for worker in voters if worker.run]
         ends = all(run.assignment.action >= Action.CLOSE for run in runs)
-        if runs and ends:
+        if runs and all(run.assignment.last for run in runs):
             self._port.data.arena.resize(0)  # The code after the loop may need the memory.
         if not self._step and ends:
             return True  # The job ends before it needs any.

@@ -1,0 +1,38 @@
+"""How often a pool saves, unless its user has said. See journal/checkpoint-period.md.
+
+A job that saves every T seconds, at a cost of C, and goes back once in M, loses C / T + T / 2M of
+its time. That is least where T is the root of 2CM.
+"""
+
+from collections import deque
+from math import sqrt
+from statistics import fmean
+
+from samestep.core.entries import Policy
+from samestep.protocol.history import History
+
+_FIRST_GUESS_S = 1800.0  # Of M. It counts as much as one loss that the job has had.
+_LEAST_COST_S = 0.25  # A store's requests cost money, however little time they take.
+_WRITING_COST = 0.05  # Of the time for which a save shares links and cores with a step.
+_MEASURED_SAVES = 3
+
+
+class Period:
+    def __init__(self, history: History) -> None:
+        self.step_s = 0.0  # How long the last step took.
+        self._history = history
+        self._costs_s: deque[float] = deque(maxlen=_MEASURED_SAVES)
+
+    def seconds(self, policy: Policy) -> float:
+        """From one save's start until the next is due, which then waits for a step's end."""
+        if not policy.chooses_period:
+            return policy.checkpoint_every_s
+        history = self._history
+        between_s = (_FIRST_GUESS_S + history.run_s) / (1 + len(history.resumed_from))
+        cost_s = max(fmean(self._costs_s or [0.0]), _LEAST_COST_S)
+        best_s = sqrt(2 * cost_s * between_s) - self.step_s / 2
+        return min(max(best_s, 0.0), policy.checkpoint_every_s)
+
+    def note_save(self, pause_s: float, took_s: float) -> None:
+        """What a save takes beyond a step may have held that step's votes up."""
+        self._costs_s.append(pause_s + _WRITING_COST * took_s + max(took_s - self.step_s, 0.0))
