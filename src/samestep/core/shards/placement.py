@@ -10,7 +10,7 @@ from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
 from heapq import heapreplace
 
-from samestep.core.entries import Machine, Placement
+from samestep.core.entries import Machine, Placement, View
 from samestep.core.shards.mending import Copyset, mended
 
 
@@ -21,6 +21,12 @@ def holders_of(placement: Placement, piece: int) -> tuple[int, ...]:
 
 def holders(placement: Placement) -> list[tuple[int, ...]]:
     return [placement.copysets[each] for each in placement.owners]
+
+
+def copies_within(view: View) -> Counter[int]:
+    """For each piece that must move, how many of the view's machines have it."""
+    stock = view.shards.stock if view.shards else ()
+    return Counter(piece for x in stock if x.machine in view.machines for piece in x.pieces)
 
 
 def place(

@@ -13,26 +13,30 @@ A pool calls the save off once it is needless, since it would otherwise wait out
 A machine that has left the view stays while another is fetching from it, until a checkpoint in
 which it has a share is written, and until others have the checkpoints that it keeps. See `copies`.
 Past its notice it stays only as a source, while bytes move, since it may have the last copy.
+Leavers with a piece's last copies see a step end only if there is then time to hand those over.
 
 No entry of the ledger records a notice. A machine that goes too soon is an ordinary fault.
 """
 
+from collections import defaultdict
+from collections.abc import Container, Sequence
 from math import inf
 
 from samestep.core.entries import StateSource, View
 from samestep.core.errors import DEPARTURE, Cause, Exit
 from samestep.core.messages.agents import ExitOrder, Heartbeat
-from samestep.core.shards.placement import holders
-from samestep.protocol.layout import contributors
+from samestep.core.shards.placement import copies_within, holders
+from samestep.protocol.layout import contributors, placement_of
 from samestep.protocol.leader.recovery.carried import is_needed_by_all, moves_keeper
 from samestep.protocol.leader.recovery.plan import newest_checkpoint
-from samestep.protocol.leader.recovery.shards import are_whole
 from samestep.protocol.leader.term import Term
 
 _HAND_OVER_STEPS = 0.25  # What a machine needs after the commit, for its pass and its pieces.
 _PASS_STEPS = 0.1
 WAITING_STEPS = 2  # With notice for so many more steps, it waits for a better moment.
 WORKING_STEPS = 1.25  # So many will do for one that works on, if others could cover for it.
+_UNKNOWN_RATE = 100e6  # Bytes a second, on links that no step has measured.
+_RESCUE_SLACK = 3  # Last copies share the links with a step, and to lose one costs a replay.
 _FURTHER_STEPS = 3  # So `drain` returns soon, however long a notice it was given.
 
 
@@ -108,8 +112,7 @@ def outlasts_notice(term: Term, step_s: float, elapsed_s: float) -> bool:
     """Whether a contributor is likely to be gone before this step ends."""
     left_s = _notice_s(term, but=term.directive.following)
     after_s = _hand_over_s(term, step_s)
-    staying = {x: each for x, each in term.roster.heartbeats.items() if x not in term.roster.going}
-    if term.history.sharding and are_whole(term.history, term.directive.step, staying):
+    if term.history.sharding and not _last_part(term):
         # It has only its pass left, and the others would compute the whole step again.
         after_s = max(_PASS_STEPS * step_s, term.roster.policy.heartbeat_s)
     return left_s < max(step_s - elapsed_s, 0.0) + after_s
@@ -141,10 +144,13 @@ def release(term: Term, step: int, *, is_short: bool = False) -> None:
         is_source = not is_short and _is_source(term, heartbeat, step)
         if is_source and _is_moving(term):
             continue
+        if not (is_source or agent in term.members):  # Its loss no longer ends the view.
+            term.released.add(agent)
+        backs_up = not is_short and _is_source(term, heartbeat, step, or_backs_up=True)
         is_unshared = agent in term.members and term.port.entries_everywhere() < term.saved_entries
         has_time = roster.notices[agent] > term.port.now()
         is_saving = not is_short and term.checkpoint_schedule.has_share(heartbeat.machine)
-        if has_time and (is_source or is_unshared or is_saving or agent in awaited):
+        if has_time and (is_source or backs_up or is_unshared or is_saving or agent in awaited):
             continue
         term.copies.see_off(agent, others_may_come=True)
         term.port.send(agent, ExitOrder(Exit.STOPPED, DEPARTURE, Cause.DEPARTURE))
@@ -202,18 +208,43 @@ def _notice_s(term: Term, but: tuple[int, ...] = ()) -> float:
 
 
 def _hand_over_s(term: Term, step_s: float) -> float:
-    return max(_HAND_OVER_STEPS * step_s, term.roster.policy.heartbeat_s)
+    footprint, rate = term.history.footprint, term.pace.links.usual_rate or _UNKNOWN_RATE
+    rescue_s = _RESCUE_SLACK * _last_part(term) * footprint.state / rate if footprint else 0.0
+    return max(_HAND_OVER_STEPS * step_s, term.roster.policy.heartbeat_s) + rescue_s
 
 
-def _is_source(term: Term, heartbeat: Heartbeat, step: int) -> bool:
-    """Whether a member may have yet to get from it what the view's first step needs."""
+def _last_part(term: Term) -> float:
+    """The most of the sharded state that one leaver must give, if all share their last copies.
+
+    It goes by the view, since the machines report a commit one after another.
+    """
+    view, sharding, going = term.history.view, term.history.sharding, term.roster.going
+    if not (view and sharding and going):
+        return 0.0
+    machines, parts = contributors(view, view.behind), defaultdict[int, float](float)
+    for length, places in zip(sharding.lengths, holders(placement_of(view, sharding)), strict=True):
+        if all(machines[place].id in going for place in places):
+            for place in places:
+                parts[place] += length / len(places)
+    return max(parts.values(), default=0.0) / sum(sharding.lengths)
+
+
+def _is_source(term: Term, heartbeat: Heartbeat, step: int, *, or_backs_up: bool = False) -> bool:
+    """Whether a member may have yet to get from it what the view's first step needs.
+
+    With `or_backs_up`, any of its pieces counts that has yet to reach all its new holders.
+    """
     view, machine = term.history.view, heartbeat.machine
     if view is None or not term.members or step > view.start:
         return False
     if machine in view.donors:
         return True
     given = heartbeat.pieces if view.shards and heartbeat.step == view.start else ()
-    return bool(given) and not _have_arrived(term, view, given)
+    by_owner = set[int]()
+    if view.shards and not or_backs_up:
+        given = next((each.pieces for each in view.shards.stock if each.machine == machine), ())
+        by_owner = {*given} - copies_within(view).keys()
+    return bool(given) and not _have_arrived(term, view, given, by_owner)
 
 
 def _is_moving(term: Term) -> bool:
@@ -222,10 +253,11 @@ def _is_moving(term: Term) -> bool:
     return any(x.view != view or x.activity.quiet_s < limit_s for x in term.member_heartbeats)
 
 
-def _have_arrived(term: Term, view: View, pieces: tuple[int, ...]) -> bool:
+def _have_arrived(term: Term, view: View, pieces: Sequence[int], by_owner: Container[int]) -> bool:
+    """The pieces that come `by_owner` need only have reached that. See `member.shards.moves`."""
     assert view.shards is not None
     heard = (term.roster.heartbeats.get(machine.id) for machine in contributors(view, view.behind))
     is_live = view.source is StateSource.LIVE
     held = [{*x.pieces} if x and x.view == view.number and is_live else set() for x in heard]
     places = holders(view.shards.placement)
-    return all(piece in held[place] for piece in pieces for place in places[piece])
+    return all(x in held[at] for x in pieces for at in places[x][: 1 if x in by_owner else None])

@@ -1,6 +1,10 @@
 """Brings a new holder its pieces while the step computes, from other machines or a checkpoint.
 
 They stay as they are until the commit, and there is no commit before the new holder has voted.
+
+A piece that no member has comes into the view once, to its owner, which passes it on. So a store
+gives a third as much for three copies, and a leaver's last copies are safe three times as soon.
+Owners ask for those before anything else, so no two machines wait for each other.
 """
 
 from collections import Counter
@@ -13,6 +17,8 @@ from samestep.core.entries import Machine, StateSource, View
 from samestep.core.listing import Listing
 from samestep.core.messages.blocks import Label
 from samestep.core.reduce.combine import Bytes
+from samestep.core.shards.placement import copies_within
+from samestep.protocol.layout import contributors
 from samestep.protocol.member.blocks.swarm import Swarm
 from samestep.protocol.member.shards.pieces import Held, Pieces
 from samestep.protocol.ports import MemberPort
@@ -45,13 +51,12 @@ class Moves:
         self.reading: set[int] = set()
         self._port, self._swarm, self._pieces, self._me = port, swarm, pieces, me
         self._step, self._changed, self._is_over = pieces.step, changed, False
+        self._view, self._machines = view, contributors(view, view.behind)
         is_start = pieces.step == view.start
         self._stock = view.shards.stock if view.shards and is_start else ()
-        staying = (each for each in self._stock if each.machine in view.machines)
-        self._copies = Counter(piece for each in staying for piece in each.pieces)
+        self._copies = copies_within(view) if is_start else Counter()
         self._keepers = view.donors if view.source is StateSource.CHECKPOINT and is_start else ()
         self._file = view.start, view.state_digest or 0
-        self._has_file = bool(self._keepers) and (me in view.donors or me.id not in view.needy)
         self._stored: list[tuple[Block, int]] | None = None  # Empty while the listing is read.
         self._lent: set[Label] = set()  # Read only for a machine that lacks the file.
 
@@ -65,10 +70,27 @@ class Moves:
         for label in self._swarm.asked:
             if label.kind in (TO_HOLD, TO_SAVE) and label.step == self._step:
                 self._serve(label)
-        # Those with the fewest copies on members come first.
-        missing = sorted(self._pieces.missing if self._step else (), key=self._copies.__getitem__)
-        for piece in [x for x in missing if x not in self.asked][: AT_ONCE - len(self.asked)]:
+        missing = [x for x in self._pieces.missing if x not in self.asked] if self._step else []
+        missing.sort(key=lambda piece: (self._copies[piece], self._owner(piece) != self._me))
+        for piece in missing[: AT_ONCE - len(self.asked)]:
             self._fetch(piece)
+
+    def _owner(self, piece: int) -> Machine:
+        return self._machines[self._pieces.owners[piece]]
+
+    def _sources(self, piece: int) -> list[Machine]:
+        return [each.machine for each in self._stock if piece in each.pieces]
+
+    def _has_file(self, machine: Machine) -> bool:
+        is_keeper = machine in self._keepers or machine.id not in self._view.needy
+        return bool(self._keepers) and is_keeper
+
+    def _comes_by_owner(self, piece: int) -> bool:
+        """A checkpoint on the machine's own disk is nearer, and so is a store for another zone."""
+        owner = self._owner(piece)
+        is_read = bool(self._view.shared) and self._has_file(owner) and owner.zone == self._me.zone
+        is_outside = not self._copies[piece] and (is_read or bool(self._sources(piece)))
+        return is_outside and owner != self._me
 
     def _serve(self, label: Label) -> None:
         def lend(held: Held) -> None:
@@ -80,7 +102,7 @@ class Moves:
             self._swarm.offer(label, pieces.held[piece].data)
         elif piece in pieces.owners or piece in pieces.stock:
             pass  # It is on its way here, or a worker is writing it.
-        elif self._has_file:
+        elif self._has_file(self._me):
             self._read(piece, lend)
         else:
             self._changed(_LOST)
@@ -95,8 +117,10 @@ class Moves:
         def arrived(data: Bytes) -> None:
             self._port.compute(lambda: Held(data, block_of(data)), keep)
 
-        sources = [each.machine for each in self._stock if piece in each.pieces]
-        if not sources and self._has_file:
+        sources = self._sources(piece)
+        if self._me not in sources and self._comes_by_owner(piece):
+            sources = [self._owner(piece)]
+        if not sources and self._has_file(self._me):
             self._read(piece, keep)
         elif self._me in sources or not (sources or self._keepers):
             self._changed(_LOST)

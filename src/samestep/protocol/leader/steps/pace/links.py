@@ -45,6 +45,11 @@ class Links:
     def has_slow_sender(self) -> bool:
         return bool(self._rates.slow_senders)
 
+    @property
+    def usual_rate(self) -> float:
+        """In bytes a second. It is 0 until a step has shown it."""
+        return self._rates.usual
+
     def enter_view(self, machines: Sequence[Machine]) -> None:
         self.moves_owners = False
         if self.sending is not None:

@@ -1,0 +1,113 @@
+"""What it costs a sharded pool to get its state back, from a checkpoint or from leavers."""
+
+from collections import Counter
+from functools import partial
+from unittest.mock import patch
+
+import pytest
+from msgspec.structs import replace
+
+from samestep.core.entries import StateSource
+from samestep.core.messages.blocks import BlockRequest
+from samestep.core.messages.shards import Declared
+from samestep.core.shards.placement import holders
+from samestep.protocol.member.shards.moves import TO_HOLD
+
+from .departures import give_notice
+from .shards import LENGTHS, PIECE_BYTES, ShardDisk, with_pieces
+from .test_long_step_stories import Pool, SizedAgent
+
+pytestmark = pytest.mark.slow
+
+
+@pytest.fixture(autouse=True)
+def disks():
+    with with_pieces(is_shared=True):
+        yield
+
+
+@pytest.fixture
+def reads():
+    """For each block that a checkpoint gives, whether it is a piece, and who reads it."""
+
+    def note(disk, step, digest, block, *rest):
+        seen.append((block.size == PIECE_BYTES, block, disk.member.context))
+        get(disk, step, digest, block, *rest)
+
+    seen, get = [], ShardDisk.get
+    with patch.object(ShardDisk, "get", note):
+        yield seen
+
+
+def saved_pool(machines):
+    """It is in step 2, whose checkpoint is in the ledger."""
+    job = Pool(machines, machines, every_s=1e9)
+    job.reach(1)
+    job.ledger.leaders()[0].leader.term.checkpoint_schedule.hasten()
+    job.reach(2)
+    return job
+
+
+def copyset(job, piece):
+    places = holders(job.agents()[0].member.context.pieces.placement)[piece]
+    by_machine = {agent.machine: int(agent.address[1:]) for agent in job.agents()}
+    return [by_machine[job.history.view.machines[place]] for place in places]
+
+
+def restarted(machines):
+    job = saved_pool(machines)
+    job.reach(4)
+    for agent in job.take(*range(machines)):
+        agent.die()
+    job.world.run(60)
+    job.add(*range(machines))
+    job.until(lambda: job.history.view.source is StateSource.CHECKPOINT)
+    return job
+
+
+def test_a_resume_reads_each_piece_once(reads):
+    job = restarted(6)
+    job.reach(5)
+    pieces = Counter(block for is_piece, block, _ in reads if is_piece)
+    assert [*pieces.values()] == [1] * len(LENGTHS) and len(job.faults) == 1
+
+
+class BusyAgent(SizedAgent):
+    """A piece takes it `PIECE_S` to send, as if its pieces had the size that it declares."""
+
+    PIECE_S, STATE = 2, 10**9
+    _free_at = 0
+
+    def __init__(self, job, home):
+        super().__init__(job, home)
+        swarm = self.member.context.swarm
+        swarm.receive = partial(self._in_turn, swarm.receive)
+
+    def from_worker(self, worker, message, *data):
+        if isinstance(message, Declared):
+            sizes = replace(message.footprint, state=self.STATE, thawed=self.STATE)
+            message = replace(message, footprint=sizes)
+        super().from_worker(worker, message, *data)
+
+    def _in_turn(self, receive, message, payload):
+        if message.label.kind != TO_HOLD or isinstance(message, BlockRequest) or len(payload):
+            return receive(message, payload)
+        self._free_at = max(self._free_at, self.world.now) + self.PIECE_S
+        return self.after(self._free_at - self.world.now, receive, message, payload)
+
+
+class BusyPool(Pool):
+    AGENT = BusyAgent
+
+
+@pytest.mark.parametrize("into_s", [4, 12, 14, 16])
+def test_a_short_notice_to_half_of_a_pool_loses_no_piece(into_s):
+    job = BusyPool(6, 6, every_s=1e9)
+    job.compute_s = 1.25
+    job.reach(6)
+    job.world.run(into_s)
+    for agent in job.take(*copyset(job, 0)):
+        give_notice(job, agent, 12)
+    job.reach(9)
+    assert not job.faults
+    assert all(each.source is StateSource.LIVE for each in [*job.history.recent_views][1:])
