@@ -72,6 +72,18 @@ def test_a_resume_reads_each_piece_once(reads):
     assert [*pieces.values()] == [1] * len(LENGTHS) and len(job.faults) == 1
 
 
+def test_a_resume_reads_no_piece_before_its_machine_has_the_weights():
+    def slowly(disk, step, digest, block, *rest):
+        if block.size == PIECE_BYTES:
+            had_weights.append(disk.member.context.transfer._state is not None)
+        disk.after(1, get, disk, step, digest, block, *rest)
+
+    get, had_weights = ShardDisk.get, []
+    with patch.object(ShardDisk, "get", slowly):
+        restarted(6).reach(5)
+    assert had_weights and all(had_weights)
+
+
 class BusyAgent(SizedAgent):
     """A piece takes it `PIECE_S` to send, as if its pieces had the size that it declares."""
 

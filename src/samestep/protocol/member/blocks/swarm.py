@@ -170,6 +170,11 @@ class Swarm:
     def of_kind(self, kind: str) -> list[Label]:
         return [label for label in self._entries if label.kind == kind]
 
+    def is_coming(self, label: Label) -> bool:
+        """Whether this machine wants these bytes, and has yet to get them all."""
+        entry = self._entries.get(label)
+        return bool(entry and entry.download and not (entry.assembly and entry.assembly.is_whole))
+
     def is_in_demand(self, label: Label) -> bool:
         entry = self._entries.get(label)
         return entry is not None and bool(entry.takers or entry.unlisted)

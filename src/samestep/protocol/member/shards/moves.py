@@ -71,6 +71,8 @@ class Moves:
             if label.kind in (TO_HOLD, TO_SAVE) and label.step == self._step:
                 self._serve(label)
         missing = [x for x in self._pieces.missing if x not in self.asked] if self._step else []
+        if self._swarm.is_coming(Label("state", self._step)):  # No slot can begin without that,
+            missing = list(filter(self._sources, missing))  # so a checkpoint's pieces come later.
         missing.sort(key=lambda piece: (self._copies[piece], self._owner(piece) != self._me))
         for piece in missing[: AT_ONCE - len(self.asked)]:
             self._fetch(piece)
