@@ -39,10 +39,11 @@ from samestep.core.os_text import as_given
 from samestep.core.seats import Seats
 from samestep.protocol.leavers import Leavers
 from samestep.storage.claims import FolderClaim
+from samestep.storage.holders import Holders, NeedsSecret
 from samestep.storage.noted_addresses import are_vouched_for, not_vouched_for
 from samestep.storage.pool_sets import last_halt, latest, take_back_resume
-from samestep.storage.run_files import RunFiles
-from samestep.storage.tenancy import tenants
+from samestep.storage.run_files import Note, RunFiles
+from samestep.storage.tenancy import is_in_use, tenants
 from samestep.storage.tokens import latest_run
 from samestep.system.lock import is_locked
 from samestep.system.paths import Location
@@ -258,7 +259,7 @@ class Client:
 
 @dataclass(frozen=True)
 class Target:
-    """A job, named by the folder of `samestep run` or by its coordinators and secret."""
+    """A job, named by its --dir, by its shared folder, or by its coordinators and secret."""
 
     folder: RunFiles | None = None
     addresses: tuple[str, ...] = ()
@@ -266,18 +267,20 @@ class Target:
     _line: tuple[asyncio.Runner, Client] | None = field(default=None, repr=False, compare=False)
     # The last set that it has heard of, so that it can outlast all of `addresses`.
     _heard: list[Seats] = field(default_factory=list, repr=False, compare=False)
+    _holders: Holders | None = field(default=None, repr=False, compare=False)
 
     @classmethod
-    def of_run(cls, folder: Path | str) -> "Target":
+    def of_run(cls, folder: Path | str, secret_file: Path | None = None) -> "Target":
+        """Only a shared folder needs to be given the secret, here or in the environment."""
         (files := RunFiles(Path(folder))).look_for_launcher()
-        return cls(files)
+        return cls(files, _holders=Holders(files.location, secret_file))
 
     @classmethod
     def of_options(
         cls, folder: Path | None, coordinators: str | None, secret_file: Path | None
     ) -> "Target":
         if folder is not None and coordinators is None:
-            return cls.of_run(folder)
+            return cls.of_run(folder, secret_file)
         if folder is None and coordinators is not None:
             return cls(None, tuple(split_addresses(coordinators)), read_secret(secret_file))
         raise UsageError("name the job with either --dir or --coordinators")
@@ -297,21 +300,45 @@ class Target:
 
     def status(self, timeout_s: float = TIMEOUT_S) -> Status:
         """Asks the leader, or reads the ledgers of a run that is over. Raises `NoLeader`."""
-        status = self._run(self._own_status, timeout_s)
-        if status is None:
-            assert self.folder is not None
-            # A single coordinator's folder has no checkpoints, though its job has.
-            alone = self.folder.ledgers() == [self.folder.path]
-            files = None if alone else self.folder.checkpoints().paths()
-            status = recorded(self.folder.history(), files)
-            if not self.folder.ledgers():  # The history gets a run only once that has got further.
-                number = latest_run(self.folder.shared() or self.folder.location)
-                if number > status.run:
-                    status.state, status.run, status.run_is_open = "interrupted", number, True
-            status.coordinators = [
-                CoordinatorStatus(None, dir=str(d)) for d in self.folder.ledgers()
-            ]
+        return self._run(self._own_status, timeout_s) or self._stored_status()
+
+    def best_status(self, timeout_s: float = TIMEOUT_S) -> Status:
+        """The same, but a shared folder whose job is out of reach gives its own copy."""
+        if not (self.folder and self._through_shared):
+            return self.status(timeout_s)
+        try:
+            return self.status(timeout_s / 2)
+        except (NeedsSecret, NoLeader) as error:
+            status = self._stored_status()
+            if status.state == "interrupted" and self.is_held(status):
+                status.state, status.unreached = "running", str(error)
+            return status
+
+    def is_held(self, status: Status) -> bool:
+        """Whether that job's coordinators are at work in the shared folder."""
+        if (shared := self._own_shared()) is None:
+            return False
+        return f"{FolderClaim(shared).owner():016x}" == status.job and is_in_use(shared)
+
+    def _stored_status(self) -> Status:
+        assert self.folder is not None
+        # A single coordinator's folder has no checkpoints, though its job has.
+        alone = self.folder.ledgers() == [self.folder.path]
+        files = None if alone else self.folder.checkpoints().paths()
+        status = recorded(self.folder.history(), files)
+        if not self.folder.ledgers():  # The history gets a run only once that has got further.
+            number = latest_run(self.folder.shared() or self.folder.location)
+            if number > status.run:
+                status.state, status.run, status.run_is_open = "interrupted", number, True
+        status.coordinators = [CoordinatorStatus(None, dir=str(d)) for d in self.folder.ledgers()]
         return status
+
+    @property
+    def _through_shared(self) -> Holders | None:
+        """How to find the job, if the folder is no machine's own."""
+        home = self.folder
+        is_own = home is None or home.live or home.ledgers() or home.note() != Note()
+        return None if is_own else self._holders
 
     def coordinators(self, timeout_s: float = TIMEOUT_S) -> tuple[str, ...]:
         """The present ones, as a leader knows them. With none, as far as any coordinator does."""
@@ -360,7 +387,8 @@ class Target:
     def resume(self, machines: int = 0, timeout_s: float = TIMEOUT_S) -> int:
         """Opens the next run, unless one is open, for agents that are started by hand.
 
-        Returns its number. With `machines`, it begins only with agents of that `--machines`.
+        Returns its number, or 0 if no coordinators hold the shared folder that names the job. With
+        `machines`, it begins only with agents of that `--machines`.
         """
 
         async def ask(client: Client, left_s: float) -> int:
@@ -372,8 +400,11 @@ class Target:
                 raise JobFailed(f"run {number} has ended at once: {now.last_halt.reason}")
             return number
 
-        if self.folder is not None:
-            raise UsageError("a job that has a --dir is resumed by its `run` or `launch`")
+        if self.folder is not None and not self._through_shared:
+            raise UsageError(
+                f"{self.folder.given} is a machine's own folder, so its `run` or `launch` resumes "
+                "the job. For a pool, give the shared folder"
+            )
         return self._run(ask, timeout_s) or 0
 
     def stop(self, timeout_s: float = TIMEOUT_S) -> Status:
@@ -408,7 +439,7 @@ class Target:
         Nor will a pool's machine with no seat, if the job has not begun.
         """
         folder = self.folder
-        if folder and folder.note().launched and not folder.ledgers():
+        if folder and (self._through_shared or (folder.note().launched and not folder.ledgers())):
             status = self._run(self._own_status, timeout_s)
             if status and not status.job:
                 return self._by_addresses(timeout_s)
@@ -420,6 +451,8 @@ class Target:
         """The same job, named so that a connection gets the leader's last report."""
         if self.folder is None or self._run(self._own_status, timeout_s) is None:
             return self
+        if holders := self._through_shared:
+            return Target(None, tuple(holders.addresses), holders.secret)
         note = self.folder.note()
         secret = read_secret(Path(note.secret_file) if note.secret_file else None)
         return Target(None, tuple(note.coordinators), secret)
@@ -429,13 +462,15 @@ class Target:
             # The request is repeated, because a launcher may only now be opening its run.
             self.request(StopRequest(), timeout_s)
             time.sleep(0.1)
-        if status.state == "interrupted" and self.folder and not self.folder.ledgers():
+        is_bare = status.state == "interrupted" and self.folder and not self.folder.ledgers()
+        if self.folder and is_bare and not self._through_shared:
             option = f"--coordinators {','.join(self._tenants())}".strip()
             raise UsageError(
-                f"{self.folder.given} is a shared folder, through which a job cannot be reached. "
-                f"If it is running, give its --dir or its {option}"
+                f"the job cannot be reached through {self.folder.given}. If it is running, give "
+                f"its shared folder or its {option}"
             )
-        self._refuse_if_elsewhere()
+        if not self._through_shared:
+            self._refuse_if_elsewhere()
         if shared := self._own_shared():
             take_back_resume(shared)
             if status.state == "interrupted" and latest(shared).formed and not last_halt(shared)[0]:
@@ -443,6 +478,11 @@ class Target:
                     "no machine is left to take the stop, so the next one to start goes on with "
                     "this pool. Give the stop again once one is up"
                 )
+        if self.folder and is_bare:
+            raise UsageError(
+                f"no coordinators hold the shared folder {self.folder.given}, so nothing has taken "
+                "the stop. If the job is running with another, give its --dir or its --coordinators"
+            )
         return status
 
     def _refuse_if_sitting_out(self, timeout_s: float) -> None:
@@ -494,6 +534,9 @@ class Target:
     async def _own_status(self, client: Client, timeout_s: float) -> Status | None:
         """None if another job now has the addresses that an interrupted `launch` has noted."""
         status = await client.status(timeout_s)
+        if self.folder and self._through_shared:
+            owner = FolderClaim(self.folder.location).owner()
+            return status if not owner or status.job in ("", f"{owner:016x}") else None
         if self.folder is None or not self.folder.note().launched:
             return status
         path = self.folder.path
@@ -536,6 +579,8 @@ class Target:
                 finally:  # If none knows that set, the job may have begun anew with its first.
                     known = {each.seats for each in client.words.values()} & {client.seats}
                     self._heard[:] = [each for each in known if each.number]
+        if holders := self._through_shared:
+            return await _ask_holders(holders, ask, timeout_s)
         give_up = time.monotonic() + timeout_s
         while self.folder.live:
             require_own(self.folder.path, self.folder.path / "run.json")
@@ -565,3 +610,21 @@ class Target:
                         break
                 asking.cancel()
         return None
+
+
+async def _ask_holders(
+    holders: Holders, ask: Callable[[Client, float], Awaitable[T]], timeout_s: float
+) -> T | None:
+    """None if there are none. While it waits they may leave, or others may take their place."""
+    while addresses := holders.find():
+        with closing(Client(addresses, holders.secret)) as client:
+            asking = asyncio.ensure_future(ask(client, timeout_s))
+            while not (await asyncio.wait([asking], timeout=_REPEAT_S))[0]:
+                if not holders.are_unchanged():
+                    break
+            if asking.done() and not isinstance(asking.exception(), NoLeader):
+                return asking.result()
+            holders.forget()
+            if not asking.cancel() and holders.find() == addresses:
+                return asking.result()
+    return None

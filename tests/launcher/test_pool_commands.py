@@ -53,7 +53,7 @@ def test_a_resume_waits_until_the_folder_has_the_stop_of_such_a_pool(shell, monk
         return found
 
     monkeypatch.setattr(pool_sets, "last_halt", look_and_wake)
-    control.resume(checkpoint_dir=str(shell.folder / "shared"), timeout=120)
+    control.resume(folder=shell.folder / "shared", timeout=120)
     halt, is_resumed = pool_sets.last_halt(shell.folder / "shared")
     assert halt.code == 75 and is_resumed
     for each in shell.commands[:2]:
@@ -80,14 +80,15 @@ def test_a_request_finds_a_launch_over_that_ends_as_it_looks(tmp_path, monkeypat
     assert not home.note().launched
 
 
-def test_a_resume_by_the_folder_is_refused_while_coordinators_hold_that(shell):
+def test_a_resume_by_the_folder_goes_to_the_coordinators_that_hold_it(shell):
     address = shell.address()
     options = "--coordinators", address, "--checkpoint-dir", shell.folder / "shared"
     coordinator = shell.start("coordinator", "--listen", address, "--dir", "c", *options)
     own = "--pool", "1-1", "--host", "127.0.0.1", "--dir", "m", "--until", 2
     shell.run("launch", *own, *options, shell.script, code=75)
     resume = "resume", "--checkpoint-dir", "shared", "--timeout", 1
-    assert f"--coordinators {address}" in shell.run(*resume, code=2).err
+    assert "secret" in shell.run(*resume, env={"SAMESTEP_SECRET": ""}, code=2).err
+    assert "run 2 is open" in shell.run(*resume).out
     coordinator.signal(signal.SIGTERM)
     coordinator.process.wait()
     shell.run(*resume)

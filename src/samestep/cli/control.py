@@ -1,6 +1,7 @@
 """`samestep stop`, `resume`, `resize` and `drain`: requests to a running job."""
 
 import time
+from pathlib import Path
 from typing import Annotated
 
 from typer import Option
@@ -9,7 +10,6 @@ from samestep.agent.drain import drain as drain_folder
 from samestep.cli.options import (
     ByCoordinators,
     ByFolder,
-    CheckpointDir,
     Json,
     SecretFile,
     Timeout,
@@ -22,8 +22,7 @@ from samestep.core.messages.agents import ResizeRequest
 from samestep.launcher.options import MAX_MACHINES
 from samestep.storage import pool_sets
 from samestep.storage.archive import Archive
-from samestep.storage.tenancy import is_in_use, tenants
-from samestep.system.paths import Location, locate
+from samestep.system.paths import Location, is_url, locate
 
 
 def stop(
@@ -40,7 +39,15 @@ def stop(
 
 def resume(
     coordinators: ByCoordinators = None,
-    checkpoint_dir: CheckpointDir = None,
+    folder: Annotated[
+        Path | None,
+        Option(
+            *("--dir", "--checkpoint-dir"),
+            parser=Path,
+            metavar="PATH",
+            help="The job's shared folder or URL.",
+        ),
+    ] = None,
     machines: Annotated[
         int | None,
         Option(
@@ -51,17 +58,22 @@ def resume(
     timeout: Timeout = TIMEOUT_S,
 ) -> None:
     """Open a halted job's next run, for agents that you start yourself, or for a pool."""
-    if (coordinators is None) == (checkpoint_dir is None) or (checkpoint_dir and machines):
-        raise UsageError("give --coordinators, or for a pool with its own only --checkpoint-dir")
-    if checkpoint_dir is not None:
-        if halt := _last_halt(shared := locate(checkpoint_dir), timeout):
-            _refuse_if_held(shared, timeout)
-            pool_sets.ask_to_resume(shared, halt)
-        elif not Archive(shared).segments():
-            raise UsageError(f"{shared} holds no job")
-        return print("the pool may go on: start its machines")
-    number = Target.of_options(None, coordinators, secret_file).resume(machines or 0, timeout)
-    print(f"run {number} is open: start its agents")
+    target = Target.of_options(folder, coordinators, secret_file)
+    shared = folder and locate(folder)
+    # A pool's own coordinators leave at a halt, and the next ones read the folder's mark.
+    has_own = shared and Archive(shared).sets().claimed
+    if not has_own and (number := target.resume(machines or 0, timeout)):
+        return print(f"run {number} is open: start its agents")
+    assert shared is not None
+    if machines:
+        raise UsageError(f"--machines needs coordinators that stay, and none hold {shared}")
+    if halt := _last_halt(shared, timeout):
+        pool_sets.ask_to_resume(shared, halt)
+    elif not Archive(shared).segments():
+        raise UsageError(f"{shared} holds no job")
+    print("the pool may go on: start its machines")
+    if not has_own:
+        print("If its coordinators run apart, start those first, and give this command again")
 
 
 def _last_halt(shared: Location, timeout_s: float) -> Halt | None:
@@ -72,18 +84,6 @@ def _last_halt(shared: Location, timeout_s: float) -> Halt | None:
         halt = pool_sets.last_halt(shared)[0]
         if halt or not sign or sign.is_closed or time.monotonic() > give_up:
             return halt
-        time.sleep(0.2)
-
-
-def _refuse_if_held(shared: Location, timeout_s: float) -> None:
-    """Only a pool's own coordinators read the mark. Others may just be slow to leave."""
-    give_up = time.monotonic() + timeout_s
-    while not Archive(shared).sets().claimed and (found := tenants(shared)) and is_in_use(shared):
-        if time.monotonic() > give_up:
-            raise UsageError(
-                f"{shared} is held by coordinators that are not a pool's own. End them, or give "
-                f"`samestep resume --coordinators {','.join(found)}`"
-            )
         time.sleep(0.2)
 
 
@@ -102,7 +102,7 @@ def resize(
                 f"{folder} has no coordinator, so a job cannot be reached through it. Give the "
                 "--dir on a coordinator's host, or --coordinators"
             )
-        where = f"in {folder}" if folder else f"at {coordinators}"
+        where = f"in {target.folder.given}" if target.folder else f"at {coordinators}"
         raise UsageError(f"no job is running {where}: resume it with --machines {machines}")
     print(f"the job's size becomes {machines} between two steps, once that many agents are there")
 
@@ -129,8 +129,8 @@ def drain(
         target = Target.of_options(folder, coordinators, secret_file)
         if not target.drain(machine, within, timeout):
             raise UsageError(f"the job has no agent at {machine}. `status --json` lists them")
-    elif folder is None or coordinators is not None:
+    elif folder is None or coordinators is not None or is_url(folder):
         raise UsageError("name the machine with its own --dir, or with --machine")
     elif not drain_folder(folder, within, timeout):
-        raise UsageError(f"no agent is running in {folder}")
+        raise UsageError(f"no agent is running in {folder}. Name any other with --machine")
     print("the machine has left the job")

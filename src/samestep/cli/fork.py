@@ -12,12 +12,13 @@ from samestep.postmortem.fork import create_fork
 from samestep.postmortem.ledger_reader import LedgerReader, spell_runs
 from samestep.storage.run_files import RunFiles
 from samestep.system import seals
+from samestep.system.paths import is_url, locate
 
 
 def fork(
     parent: Annotated[Path, Argument(metavar="RUN", help="A job's --dir or --checkpoint-dir.")],
     at: Annotated[int, Option(min=0, metavar="STEP", help="The fork's first step of its own.")],
-    folder: Annotated[Path, Option("--dir", help="A new folder for the fork.")],
+    folder: Annotated[Path, Option("--dir", help="A new folder or URL for the fork.")],
     skip: Annotated[
         list[str] | None, Option(metavar="A:B", help="Leave out steps A to B - 1. May be repeated.")
     ] = None,
@@ -31,12 +32,14 @@ def fork(
     files = RunFiles(parent)
     ledger = LedgerReader.decode(files.payloads())
     skips = tuple(_steps(text, at) for text in skip or ())
+    place = locate(folder) if is_url(folder) else folder
     create_fork(
-        files, ledger, folder, at=at, skips=skips, script=script, workers=workers, trust=trust
+        files, ledger, place, at=at, skips=skips, script=script, workers=workers, trust=trust
     )
     skipping = f", to skip steps {spell_runs(skips)}" if skips else ""
-    print(f"forked at step {at}{skipping}. Continue with: samestep run --dir {folder} SCRIPT")
-    print("A pool that goes on from it needs `samestep resume` before its machines start")
+    where = f"RUN --checkpoint-dir {place}" if is_url(folder) else folder
+    print(f"forked at step {at}{skipping}. Continue with: samestep run --dir {where} SCRIPT")
+    print(f"A pool needs `samestep resume --dir {place}` before its machines start")
 
 
 def _steps(text: str, at: int) -> tuple[int, int]:

@@ -48,7 +48,10 @@ COMMANDS = {
 _TAKE_A_SCRIPT = {"check", "run", "launch", "agent", "replay"}
 # A job's shared folder and its manifests may lie in an object store. Other paths may not.
 _TAKE_A_URL = {"checkpoint_dir", "former", "parent"}
-_ONLY_READ = {"status", "steps", "verify", "show", "replay", "diff", "timeline"}
+_NAME_A_JOB = {
+    *("status", "metrics", "stop", "resume", "resize", "drain", "replace-coordinator"),
+    *("steps", "verify", "show", "replay", "diff", "fork", "timeline"),
+}
 _ALWAYS_LOCAL = {"output", "tensorboard", "secret_file"}
 
 
@@ -67,7 +70,7 @@ def _checking_urls(command: Callable[..., None], name: str) -> Callable[..., Non
     def checked(**values: object) -> None:
         for option, value in values.items():
             takes_url = option in _TAKE_A_URL or (
-                name in _ONLY_READ and option not in _ALWAYS_LOCAL
+                name in _NAME_A_JOB and option not in _ALWAYS_LOCAL
             )
             check = locate if takes_url else refuse_url
             for each in value if isinstance(value, list) else [value]:

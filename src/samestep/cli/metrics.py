@@ -48,7 +48,7 @@ class _JobCollector(Collector):
 
     def collect(self) -> Iterator[Metric]:
         try:
-            status = self._target.status(_TIMEOUT_S)
+            status = self._target.best_status(_TIMEOUT_S)
         except NoLeader as error:
             state, coordinators = "unavailable", error.coordinators
         else:
@@ -76,7 +76,7 @@ def _of_job(status: Status) -> Iterator[Metric]:
         ("world_size", "Workers in the view.", status.world_size),
         ("machines", "Machines in the view.", status.machines),
         ("spares", "Agents in reserve.", sum(agent.spare for agent in status.agents)),
-        ("pool_machines", "The pool's size, with spares.", len(status.agents) if most else None),
+        ("pool_machines", "The pool's size, with spares.", status.pool_machines if most else None),
         ("pool_least", "The pool waits below this size.", least),
         ("pool_most", "Machines past this size are spares.", most),
         ("first_time_share", "Of this run's time, in new steps.", status.first_time_share),

@@ -38,7 +38,9 @@ Verbose = Annotated[bool, Option("--verbose", help="Log each decision, not only 
 Folder = Annotated[Path, Option("--dir", help="The job's --dir, or its --checkpoint-dir.")]
 
 # A command that can ask a running job takes either its folder or its coordinators.
-ByFolder = Annotated[Path | None, Option("--dir", help="The job's --dir.")]
+ByFolder = Annotated[
+    Path | None, Option("--dir", help="The job's --dir, or its shared folder or URL.")
+]
 ByCoordinators = Annotated[
     str | None, Option("--coordinators", metavar="A,B,C", help="Or the coordinators' HOST:PORT.")
 ]

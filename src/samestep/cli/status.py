@@ -16,9 +16,6 @@ from samestep.client import TIMEOUT_S, NoLeader, Target
 from samestep.core.errors import Exit
 from samestep.core.messages.status import CoordinatorStatus, Fault, Status, Suspect
 from samestep.launcher.progress import headline
-from samestep.storage.claims import FolderClaim
-from samestep.storage.run_files import RunFiles
-from samestep.storage.tenancy import is_in_use
 
 _WATCH_EVERY_S = 1.0
 
@@ -37,8 +34,8 @@ def status(
         with target.connected() as followed:
             return _watch(followed, timeout, json=json)
     try:
-        print_status(found := _status_of(target, timeout), json=json)
-        if target.folder and (doubt := _doubt(target.folder, found)):
+        print_status(found := target.best_status(timeout), json=json)
+        if doubt := _doubt(target, found):
             print(f"samestep: {doubt}", file=sys.stderr)
     except NoLeader as error:
         if json:
@@ -46,28 +43,14 @@ def status(
         raise
 
 
-def _status_of(target: Target, timeout_s: float) -> Status:
-    """A shared folder does not reach the job, but can show that its coordinators are at work."""
-    status, home = target.status(timeout_s), target.folder
-    is_copy = status.state == "interrupted" and not status.coordinators
-    if home and is_copy and home.shared() == home.location and _is_held(home, status):
-        status.state = "running"
-    return status
-
-
-def _is_held(home: RunFiles, status: Status) -> bool:
-    if (shared := home.shared()) is None or home.original():
-        return False
-    return f"{FolderClaim(shared).owner():016x}" == status.job and is_in_use(shared)
-
-
-def _doubt(home: RunFiles, status: Status) -> str:
+def _doubt(target: Target, status: Status) -> str:
     """Why a host that takes no part in the job may not know its state."""
-    if not status.over or status.state == "finished" or not home.has_fellows:
+    home = target.folder
+    if not (status.over and home and home.has_fellows) or status.state == "finished":
         return ""
     if not (home.live or home.shared()):
         return "that is what this host last saw. Other hosts may have resumed the job since"
-    is_running = status.state == "interrupted" and _is_held(home, status)
+    is_running = status.state == "interrupted" and target.is_held(status)
     return "the job is running without this host" if is_running else ""
 
 
@@ -96,7 +79,7 @@ def _updates(target: Target, timeout_s: float) -> Iterator[Status | NoLeader]:
     was_there = False  # A watch may begin before its job does.
     while True:
         try:
-            status = _status_of(target, timeout_s)
+            status = target.best_status(timeout_s)
         except NoLeader as error:
             yield error
             if was_there and error.are_all_gone and target.folder is None:
@@ -127,6 +110,7 @@ def _rows(status: Status) -> Iterator[tuple[str, str]]:
         yield "state", f"{status.state}: {halt.reason}"
     elif status.state == "running" and not any(each.address for each in status.coordinators):
         yield "state", "running: this is the shared folder's copy, which may lag"
+        yield "not reached", status.unreached
     else:
         yield "state", status.state
     yield "progress", headline(status)
@@ -136,7 +120,10 @@ def _rows(status: Status) -> Iterator[tuple[str, str]]:
     sizes = f"workers {status.world_size}, machines {status.machines}, spares {spares}"
     yield "world", f"{sizes}, view {status.view}"
     if status.pool:
-        yield "pool", "{} machines, for a size of {} to {}".format(len(status.agents), *status.pool)
+        yield (
+            "pool",
+            "{} machines, for a size of {} to {}".format(status.pool_machines, *status.pool),
+        )
     yield "turned away", "\n".join(f"{at}: {why}" for at, why in status.turned_away)
     yield "suspects", "\n".join(map(_suspect, status.suspects))
     if (step := status.in_doubt_from) is not None:

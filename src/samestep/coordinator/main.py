@@ -120,6 +120,7 @@ def serve(
             former=former,
             launched=launched,
             by_pool=bool(launch and launch.own_set),
+            secret=secret,
         )
         is_by_hand = not launched and len(coordinators) > 1
         coordinator = Coordinator(

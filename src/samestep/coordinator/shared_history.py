@@ -62,12 +62,13 @@ class SharedFolder:
         former: Location | None = None,
         launched: bool = False,
         by_pool: bool = False,
+        secret: bytes = b"",
     ) -> None:
         """With `remembered`, `given` is from an earlier run, and the ledger may name a later.
 
         `former` is the folder that the launcher knew before, which an older ledger does not name.
         """
-        self.former = former
+        self.former, self._secret = former, secret
         self.home = own.parent if launched else own  # The --dir that the user has given.
         self._own_set, self._by_pool = pool_sets.own_set(self.home), by_pool
         # Of the run that last got further: its entry, and how many came before its folder was used.
@@ -152,7 +153,9 @@ class SharedFolder:
         if folder not in self._tenancies:
             now, before, *_ = self._seats.lists
             of_a_pool = self._own_set.number is not None
-            new = Tenancy(folder, now, self.own, of_a_pool=of_a_pool, tokens=self._tokens)
+            new = Tenancy(
+                folder, now, self.own, of_a_pool=of_a_pool, tokens=self._tokens, secret=self._secret
+            )
             self._tenancies.setdefault(folder, new).rename(before, now)
         return self._tenancies[folder]
 

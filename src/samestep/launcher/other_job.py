@@ -37,7 +37,7 @@ def by_history(shared: Location, own: Launch | None) -> str:
     how = as_given(f"it was launched with {theirs}, and this host with {own}")
     return (
         f"the job in {shared} is another job, since {how}. Give this one a --checkpoint-dir of its "
-        f"own. To go on with that one instead, give `samestep resume --checkpoint-dir {shared}`"
+        f"own. To go on with that one instead, give `samestep resume --dir {shared}`"
     )
 
 

@@ -101,7 +101,7 @@ def _find_set(
     if halt and not is_resumed:
         if why := other_job.by_history(shared, commands.launch):
             raise UsageError(why)
-        how = f". To go on, give `samestep resume --checkpoint-dir {shared}`"
+        how = f". To go on, give `samestep resume --dir {shared}`"
         return RunResult(halt.code, f"the job has ended: {halt.reason}{how}")
     if sign and sign.protocol != handshake.PROTOCOL and not watch.is_vacant:
         if earlier in (None, sign):  # Only a new sign shows that its machines are still there.

@@ -1,11 +1,18 @@
 """Finds the first step at which two jobs' ledgers differ, and what may explain it."""
 
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from functools import partial
+
 import msgspec
 
 from samestep.core.entries import Settings, Start
-from samestep.core.errors import UsageError
+from samestep.core.errors import DataError, UsageError
 from samestep.postmortem.ledger_reader import LedgerReader
 from samestep.protocol.leader.steps.commits import differing_keys
+from samestep.state.state import decode
+from samestep.storage.checkpoint_reader import CheckpointReader
+from samestep.storage.run_files import RunFiles
 
 
 class Comparison(msgspec.Struct):
@@ -19,6 +26,8 @@ class Comparison(msgspec.Struct):
     states_agree_at: int | None = None
     keys: list[str] = []
     differences: dict[str, tuple[str, str]] = {}
+    lone_keys: tuple[list[str], list[str]] = msgspec.field(default_factory=lambda: ([], []))
+    """What only one of the states has, by the last checkpoints up to that step which both keep."""
 
 
 def compare(a: LedgerReader, b: LedgerReader) -> Comparison:
@@ -47,6 +56,29 @@ def compare(a: LedgerReader, b: LedgerReader) -> Comparison:
             "none of 0.5.0 has. Compare what `samestep.load_sharded` returns"
         )
     return Comparison(cursors, states_agree_at=agreed_at)
+
+
+def lone_keys(a: RunFiles, b: RunFiles, step: int) -> tuple[list[str], list[str]]:
+    """A ledger has no names of the state's parts, so this reads two checkpoints' headers."""
+    with suppress(DataError, UsageError):
+        ours, theirs = _checkpoints(a), _checkpoints(b)
+        if both := [at for at in ours.keys() & theirs.keys() if at <= step]:
+            first, second = (decode(each[max(both)]().header_only()) for each in (ours, theirs))
+            return list(_only_in(first, second)), list(_only_in(second, first))
+    return [], []
+
+
+def _checkpoints(job: RunFiles) -> dict[int, Callable[[], CheckpointReader]]:
+    store, named = job.checkpoints(), job.history().checkpoints
+    own = (file for file in store.paths() if file[0] in named and file in named[file[0]].files)
+    return {file[0]: partial(store.open, *file) for file in own}
+
+
+def _only_in(ours: object, theirs: object, above: str = "") -> Iterator[str]:
+    if isinstance(ours, dict) and isinstance(theirs, dict):
+        for key, value in ours.items():
+            name = f"{above}{key}"
+            yield from _only_in(value, theirs[key], f"{name}.") if key in theirs else [name]
 
 
 def _lacks_pieces(ledger: LedgerReader, step: int) -> bool:

@@ -8,7 +8,7 @@ only for `join` to show.
 import sys
 import time
 from collections.abc import Iterable, Iterator
-from pathlib import Path
+from contextlib import suppress
 
 import numpy as np
 from msgspec.structs import replace
@@ -45,12 +45,13 @@ from samestep.state.state import has_changed_modes
 from samestep.storage.checkpoints import Checkpoints
 from samestep.storage.claims import FolderClaim
 from samestep.storage.run_files import RunFiles
+from samestep.system.paths import Location
 
 
 def create_fork(
     files: RunFiles,
     ledger: LedgerReader,
-    folder: Path,
+    folder: Location,
     *,
     at: int,
     skips: tuple[tuple[int, int], ...],
@@ -65,8 +66,9 @@ def create_fork(
     """
     if at > ledger.history.cursor:
         raise UsageError(f"--at is at most {ledger.history.cursor}, the number of committed steps")
-    if folder.exists() and any(folder.iterdir()):
-        raise UsageError(f"{folder} is not empty: give the fork a new folder")
+    with suppress(FileNotFoundError):
+        if any(folder.iterdir()):
+            raise UsageError(f"{folder} is not empty: give the fork a new folder")
     refuse_parents_steps(ledger, at)
     if doubt := doubt_about(ledger.history, at, files.location):
         raise UsageError(f"{doubt.story}. {doubt.remedy}")
@@ -137,7 +139,7 @@ def _require_record(ledger: LedgerReader, at: int) -> None:
     )
 
 
-def _doubts_modes(ledger: LedgerReader, checkpoint: Checkpoint, folder: Path) -> bool:
+def _doubts_modes(ledger: LedgerReader, checkpoint: Checkpoint, folder: Location) -> bool:
     """Whether the modes in the fork's checkpoint may be from a pass that knew it was the last."""
     at, check = checkpoint.step, checkpoint.state
     if at == ledger.history.origin or (check and check.modes_kept):
@@ -209,7 +211,7 @@ def _metrics_left_out(ledger: LedgerReader, kept: Iterable[Entry]) -> LateMetric
 
 
 def _copy_checkpoint(
-    source: RunFiles, history: History, step: int, folder: Path, job: int
+    source: RunFiles, history: History, step: int, folder: Location, job: int
 ) -> Checkpoint | None:
     named, store = history.checkpoints.get(step), source.checkpoints()
     file = next((each for each in named.files if store.sound_copy(*each)), None) if named else None

@@ -48,6 +48,7 @@ from samestep.storage.archive import Archive
 from samestep.storage.checkpoints import Checkpoints
 from samestep.storage.own_inputs import earlier_inputs
 from samestep.storage.run_files import RunFiles
+from samestep.system.paths import Location
 from samestep.system.stores import Url
 
 DEFAULT_WORKERS = 8  # The default is never more than this, since each worker holds a whole model.
@@ -63,7 +64,9 @@ def shared_entries(ledger: Iterable[Entry]) -> Iterator[Entry]:
     )
 
 
-def write_history(folder: Path, kept: Iterable[Entry], added: Iterable[Entry], why: str) -> None:
+def write_history(
+    folder: Location, kept: Iterable[Entry], added: Iterable[Entry], why: str
+) -> None:
     """Writes to `folder` the history of a stopped job that can be resumed."""
     halt = Halt(Exit.STOPPED, why, (), time.time())
     Archive(folder).create(list(map(entries.encode, chain(kept, added, [halt]))))

@@ -6,11 +6,13 @@ store, the leader keeps rewriting a lease, and a newcomer watches whether it cha
 compared. Should both fail, the two histories diverge, and the run that finds that out halts.
 
 Hosts in another network may have the same names. So the holder also names its last run's token,
-which only its own ledgers have, and rewrites the lock's file as it would a lease.
+which only its own ledgers have, and rewrites the lock's file as it would a lease. It signs its
+coordinators with the job's secret, so that commands may call them: see `holders`.
 """
 
 import errno
 import fcntl
+import hmac
 import os
 import secrets
 import struct
@@ -70,14 +72,29 @@ def is_in_use(folder: Location) -> bool:
     return now not in (None, seen)
 
 
+def signed_tenants(folder: Location, secret: bytes) -> list[str]:
+    """The `tenants`, if a holder of this secret has named them."""
+    name, _, _, signature, *_ = *(_hold(folder) or b"").split(b"\n"), b"", b"", b""
+    is_signed = hmac.compare_digest(signature, _signature(name, secret))
+    return _spelled(name).split(",") if is_signed else []
+
+
+def _signature(name: bytes, secret: bytes) -> bytes:
+    return hmac.digest(secret, b"tenants " + name, "sha256").hex().encode() if secret else b""
+
+
 def _holder(folder: Location) -> bytes | None:
+    return None if (hold := _hold(folder)) is None else hold.partition(b"\n")[0]
+
+
+def _hold(folder: Location) -> bytes | None:
     with trying_to(f"read {folder}"), suppress(FileNotFoundError):
-        return (folder / _LEASE).read_bytes().partition(b"\n")[0]
+        return (folder / _LEASE).read_bytes()
     if isinstance(folder, Path):
         with suppress(OSError), (folder / _LOCK).open("rb") as lock:
             asked = _FLOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
             if _FLOCK.unpack(fcntl.fcntl(lock, fcntl.F_GETLK, asked))[0] != fcntl.F_UNLCK:
-                return lock.read().partition(b"\n")[0]
+                return lock.read()
     return None
 
 
@@ -124,9 +141,10 @@ class Tenancy:
         *,
         of_a_pool: bool = False,
         tokens: Sequence[int] = (),
+        secret: bytes = b"",
     ) -> None:
         """`own` is the folder of this coordinator's ledger. `tokens` grows by those of its runs."""
-        self._tokens, self._signed_at = tokens, -inf
+        self._tokens, self._secret, self._signed_at = tokens, secret, -inf
         self._own, self._kind = own, _OF_A_POOL * of_a_pool
         self._folder, self._ours = folder, self._name(coordinators)
         self._names = {self._ours}  # Also those of the job's earlier sets of coordinators.
@@ -324,7 +342,8 @@ class Tenancy:
 
     def _new_lease(self) -> bytes:
         token = b"%016x" % self._tokens[-1] if self._tokens else b""
-        return b"%s\n%s\n%s\n" % (self._ours, secrets.token_hex(8).encode(), token)
+        name, beat = self._ours, secrets.token_hex(8).encode()
+        return b"%s\n%s\n%s\n%s\n" % (name, beat, token, _signature(name, self._secret))
 
     def _is_ours(self, lease: bytes | None, *, any_set: bool = True) -> bool:
         if lease is None:

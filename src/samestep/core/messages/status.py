@@ -120,6 +120,7 @@ class Status(Struct, kw_only=True):
     run: int = 1  # The number of the open run, or else of the last.
     run_is_open: bool = True
     checkpoint_dir: str = ""  # The shared folder.
+    unreached: str = ""  # Why a running job's status is only its shared folder's copy, if it is.
     faults: list[Fault]
     last_halt: HaltInfo | None  # It may be an earlier run's. `state` says if the job is over.
     coordinators: list[CoordinatorStatus] = []
@@ -129,6 +130,11 @@ class Status(Struct, kw_only=True):
     @property
     def over(self) -> bool:
         return self.state in ("finished", "stopped", "failed", "interrupted")
+
+    @property
+    def pool_machines(self) -> int:
+        """With spares, unless it is a copy, which has only the last view's machines."""
+        return self.machines if self.unreached else len(self.agents)
 
     @property
     def first_time_share(self) -> float | None:
