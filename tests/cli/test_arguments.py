@@ -41,7 +41,7 @@ POOL = "--dir run --pool 1-2 --checkpoint-dir shared"
         (f"agent --dir run --coordinators [::1]:9 {SECRET} job.py", "IPv6"),
         ("run --dir run --checkpoint-dir nowhere://bucket/job job.py", "cannot use nowhere://"),
         ("run --dir gs://bucket job.py", "is a URL"),
-        ("fork run --at 0 --dir hdfs:///fork", "is a URL"),
+        ("fork run --at 0 --dir nowhere:///fork", "cannot use nowhere://"),
         ("timeline --dir run -o s3://bucket/trace", "is a URL"),
         ("steps --dir run --tensorboard memory://board", "is a URL"),
         ("index job.py s3://bucket/data", "is a URL"),

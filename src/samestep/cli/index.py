@@ -16,11 +16,13 @@ from samestep.data.formats import FORMATS
 from samestep.data.index import Watcher, build
 from samestep.data.manifest import Manifest, check_replaceable
 from samestep.data.overlap import overlaps
+from samestep.system.paths import is_url, locate
 
 
 def index(
     paths: Annotated[
-        list[Path] | None, typer.Argument(help="Files and folders.", show_default=False)
+        list[Path] | None,
+        typer.Argument(help="Files and folders, or their URLs.", show_default=False),
     ] = None,
     output: Annotated[Path, typer.Option("--output", "-o", help="The manifest to write.")] = Path(
         "corpus.json"
@@ -102,7 +104,8 @@ def index(
                 watcher=display,
             )
         remarks = display.remarks
-    print(*index_summary.describe(manifest, output), *remarks, sep="\n")
+    shown = locate(output) if is_url(output) else output
+    print(*index_summary.describe(manifest, shown), *remarks, sep="\n")
 
 
 def _mix(pairs: list[str], output: Path) -> Manifest:
@@ -150,7 +153,8 @@ class _Display(Watcher):
             self._bar.stop()
 
     def found(self, found: Found) -> None:
-        self._say(f"Indexing {count(len(found.paths), f'{found.format} file')} in {found.root}")
+        files = count(len(found.paths), f"{found.format} file")
+        self._say(f"Indexing {files} in {found.url or found.root}")
         self.remarks = [*index_summary.left_out(found), *index_summary.missing(found)]
 
     def will_copy(self, files: int, size: int, folder: Path) -> None:

@@ -4,7 +4,6 @@ import os
 import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from pathlib import Path
 
 import numpy as np
 from rich.filesize import decimal
@@ -12,12 +11,13 @@ from rich.filesize import decimal
 from samestep.data.discovery import Found
 from samestep.data.discovery.series import gaps
 from samestep.data.manifest import Files, Manifest, Source
+from samestep.system.paths import Location
 
 SHOWN = 5
 PARTITION = re.compile(r"([^/=]+)=[^/]*/")
 
 
-def describe(manifest: Manifest, output: Path) -> Iterator[str]:
+def describe(manifest: Manifest, output: Location) -> Iterator[str]:
     files = sum(len(source.counts) for source in manifest.sources)
     yield (
         f"{output}: {count(manifest.records, 'record')} in {count(files, 'file')}, "

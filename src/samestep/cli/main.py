@@ -69,8 +69,10 @@ def _checking_urls(command: Callable[..., None], name: str) -> Callable[..., Non
     @wraps(command)
     def checked(**values: object) -> None:
         for option, value in values.items():
-            takes_url = option in _TAKE_A_URL or (
-                name in _NAME_A_JOB and option not in _ALWAYS_LOCAL
+            takes_url = (
+                name == "index"
+                or option in _TAKE_A_URL
+                or (name in _NAME_A_JOB and option not in _ALWAYS_LOCAL)
             )
             check = locate if takes_url else refuse_url
             for each in value if isinstance(value, list) else [value]:

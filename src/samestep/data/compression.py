@@ -15,6 +15,7 @@ from contextlib import contextmanager
 from functools import lru_cache, partial
 from typing import Any, BinaryIO, NamedTuple
 
+from samestep.data import stand_ins
 from samestep.data.formats.base import Unsound
 from samestep.system.zstd import zstd
 
@@ -71,7 +72,7 @@ def opened(path: str) -> Iterator[BinaryIO]:
         with _unpacking(path) as (_, plain):
             yield plain
     else:
-        with open(path, "rb") as plain:
+        with stand_ins.opened(path) as plain:
             yield plain
 
 
@@ -96,7 +97,7 @@ def _unpacking(path: str) -> Iterator[tuple[BinaryIO, BinaryIO]]:
     if suffix(path) in UNREAD:
         raise Unsound(f"samestep does not read {suffix(path)} files. Decompress it first")
     try:
-        with open(path, "rb") as packed:
+        with stand_ins.opened(path) as packed:
             if not os.path.getsize(path):
                 raise EOFError("it has no bytes at all")
             yield packed, io.BufferedReader(_Unpacked(path, packed))

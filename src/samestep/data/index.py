@@ -5,11 +5,12 @@ their content, and none is ever deleted, since a mixture or a running job may st
 one trusted for being there: each is written again, which mends any damage.
 """
 
+import dataclasses
 import os
 import re
 import shutil
 from collections.abc import Iterator, Sequence
-from contextlib import closing, suppress
+from contextlib import closing, nullcontext, suppress
 from itertools import islice
 from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple, cast
@@ -18,10 +19,10 @@ import msgspec
 import xxhash
 from msgspec.structs import replace
 
-from samestep.core.errors import DataError, UsageError
+from samestep.core.errors import DataError, UsageError, trying_to
 from samestep.data import compression, formats, pool, whereabouts
 from samestep.data.block_plan import choose_blocks, choose_ranges
-from samestep.data.discovery import OF_TOKENS, Found, discover, token_columns
+from samestep.data.discovery import OF_TOKENS, Found, discover, metadata, token_columns
 from samestep.data.discovery.selection import INDEX_SUFFIX
 from samestep.data.draft import Draft, copy_name
 from samestep.data.formats.base import Format, NeedsCopy, Scan, Unsound
@@ -34,9 +35,12 @@ from samestep.data.manifest import (
     check_replaceable,
     is_manifest,
 )
+from samestep.data.stand_ins import standing_in
 from samestep.data.survey import Input, may_crash, naming, survey_all
 from samestep.data.table import read_entries
 from samestep.system.atomic import replacing
+from samestep.system.paths import locate
+from samestep.system.stores import Url
 
 if TYPE_CHECKING:
     from samestep.data.formats.columnar import Columnar
@@ -88,39 +92,81 @@ def build(
     """Index files and folders and save their manifest. The options are `samestep index`'s."""
     check_replaceable(output)
     watcher, jobs = watcher or Watcher(), jobs or len(os.sched_getaffinity(0))
-    found = discover(paths, format=format, include=include, exclude=exclude, as_is=as_is, jobs=jobs)
-    watcher.found(found)
-    chosen = tuple(dict.fromkeys(columns)) or None
-    asked = Layout(
-        format=found.format,
-        dtype=dtype,
-        window=window,
-        stride=stride,
-        header_bytes=header_bytes,
-        columns=chosen,
-    )
-    surveyor = _checked(asked, None if in_blocks else lanes, as_is)
+    urls = [each for each in map(locate, paths) if isinstance(each, Url)]
+    upload = place if isinstance(place := locate(output), Url) else None
+    if len(urls) < len(paths) and (urls or upload):
+        raise UsageError(
+            f"{urls[0] if urls else upload} is a URL, so all that is indexed must lie in that store"
+        )
+    with standing_in(urls, metadata.NAMES) if urls else nullcontext() as store:
+        paths = store.paths if store else paths
+        found = discover(
+            paths, format=format, include=include, exclude=exclude, as_is=as_is, jobs=jobs
+        )
+        found = dataclasses.replace(found, url=store.url_in(found.root) if store else "")
+        watcher.found(found)
+        asked = Layout(
+            format=found.format,
+            dtype=dtype,
+            window=window,
+            stride=stride,
+            header_bytes=header_bytes,
+            columns=tuple(dict.fromkeys(columns)) or None,
+        )
+        inputs, scanner = _survey(found, asked, None if in_blocks else lanes, as_is, jobs)
+        target = _draft_of(upload) if upload else Path(os.path.realpath(output))
+        folder = target.with_name(target.name + INDEX_SUFFIX)
+        try:
+            with closing(Draft(folder)) as draft:
+                _scan_all(inputs, scanner, folder, draft, jobs, watcher)
+                name = Path(upload.name if upload else target).stem
+                source = _source(name, found, inputs, draft, lanes, in_blocks)
+                source = _with_whereabouts(source, () if store else paths, output)
+                if store:
+                    store.require_unchanged(found.paths)
+                    source = _in_store(source, found.url, upload)
+                _share_copies(target, source)
+                (manifest := Manifest([source])).save(str(upload or target))
+                (folder / "draft.log").unlink()
+        except OSError as error:
+            raise DataError(
+                f"cannot write the index {folder}: {error.strerror}. Choose another place with -o"
+            ) from None
+    if upload:
+        shutil.rmtree(folder)
+    return manifest
+
+
+def _survey(
+    found: Found, asked: Layout, lanes: int | None, as_is: bool, jobs: int
+) -> tuple[list[Input], Format]:
+    surveyor = _checked(asked, lanes, as_is)
     if found.format in formats.COLUMNAR and (keys := found.partitions[0]):
         surveyor = formats.load(replace(asked, partitions=tuple(keys)))
     inputs = survey_all(found.paths, surveyor, jobs)
     scanner = surveyor.for_corpus(inputs)
     if found.format in OF_TOKENS and not as_is:
         token_columns.check(found.selection, inputs, jobs)
-    target = Path(os.path.realpath(output))
-    folder = target.with_name(target.name + INDEX_SUFFIX)
-    try:
-        with closing(Draft(folder)) as draft:
-            _scan_all(inputs, scanner, folder, draft, jobs, watcher)
-            source = _source(target.stem, found, inputs, draft, lanes, in_blocks)
-            manifest = Manifest([_with_whereabouts(source, paths, output)])
-            _share_copies(target, manifest.sources[0])
-            manifest.save(target)
-            (folder / "draft.log").unlink()
-    except OSError as error:
-        raise DataError(
-            f"cannot write the index {folder}: {error.strerror}. Choose another place with -o"
-        ) from None
-    return manifest
+    return inputs, scanner
+
+
+def _draft_of(manifest: Url) -> Path:
+    """An index for a store is made in the current folder, where a second try finds it."""
+    return Path(
+        f"{manifest.name}-{xxhash.xxh3_64_hexdigest(os.fsencode(manifest.text))}"
+    ).absolute()
+
+
+def _in_store(source: Source, root: str, manifest: Url | None) -> Source:
+    """Uploads the table and the copies too, if the manifest is to lie in the store."""
+    files = replace(cast(Files, source.files), root=root)
+    if manifest:
+        table, folder = Path(files.table), Url(manifest.text + INDEX_SUFFIX)
+        for name in {table.name, *files.copies.values()}:
+            with trying_to(f"write to {folder}"):
+                (folder / name).upload(table.with_name(name))
+        files = replace(files, table=str(folder / table.name))
+    return replace(source, files=files)
 
 
 def _checked(asked: Layout, lanes: int | None, as_is: bool) -> Format:

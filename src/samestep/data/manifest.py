@@ -8,6 +8,7 @@ renamed or mounted elsewhere in the middle of a run.
 import math
 import os
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -19,20 +20,21 @@ import xxhash
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from samestep.core.errors import DataError, UsageError
+from samestep.core.errors import DataError, UsageError, trying_to
 from samestep.core.order.shuffle import Blocks, Ids
 from samestep.core.order.steps import whole_number
-from samestep.data import whereabouts
+from samestep.data import stand_ins, whereabouts
 from samestep.data.partitions import Values
 from samestep.data.retry import ReadFailed, of_manifest, retrying
 from samestep.system.atomic import replacing
-from samestep.system.paths import Location, is_url, locate, refuse_url
+from samestep.system.paths import Location, is_url, locate
 from samestep.system.stores import Url
 
 MANIFEST_VERSION = 2
 """Version 1 is read too. Its tables are not sealed (seal.py), and no token window spans files."""
 MAX_RECORDS = 2**48
 ROOT_VARIABLE = "SAMESTEP_DATA_ROOT"
+_MARK = b'"samestep_manifest"'
 
 Count = Annotated[int, msgspec.Meta(ge=0)]
 StrPath = str | os.PathLike[str]
@@ -211,21 +213,21 @@ class Manifest:
 
     def save(self, path: StrPath) -> None:
         """Write the manifest whole or not at all."""
-        refuse_url(Path(path))
-        target = Path(os.path.realpath(path))
+        target = locate(path) if is_url(path) else Path(os.path.realpath(path))
 
         def relative(files: Files) -> Files:
-            root, table, linked = (
-                each if is_url(each) or not each else os.path.relpath(each, target.parent)
-                for each in (files.root, files.table, files.linked_root)
-            )
+            places = files.root, files.table, files.linked_root
+            root, table, linked = (each and _seen_from(target, each) for each in places)
             return replace(files, root=root, table=table, linked_root=linked)
 
         sources = [replace(s, files=s.files and relative(s.files)) for s in self.sources]
         stored = _Stored(MANIFEST_VERSION, str(target.parent), sources)
         try:
+            content = msgspec.json.encode(stored) + b"\n"
+            if isinstance(target, Url):
+                return target.write(content)
             with replacing(target, hidden=True) as draft:
-                draft.write_bytes(msgspec.json.encode(stored) + b"\n")
+                draft.write_bytes(content)
         except OSError as error:
             raise DataError(f"cannot write the manifest {path}: {error.strerror}") from error
 
@@ -295,14 +297,20 @@ def holding(firsts: Ids, items: Ids) -> Ids:
 def is_manifest(path: StrPath) -> bool:
     if not (os.path.isfile(path) and os.access(path, os.R_OK)):
         return False
-    with open(path, "rb") as stream:
-        return b'"samestep_manifest"' in stream.read(64)
+    with stand_ins.opened(os.fspath(path)) as stream:
+        return _MARK in stream.read(64)
 
 
 def check_replaceable(path: StrPath) -> None:
     """Refuse an output path that would cost the user a file."""
-    empty = os.path.isfile(path) and not os.path.getsize(path)
-    if os.path.exists(path) and not empty and not is_manifest(path):
+    if isinstance(url := locate(path), Url):
+        path, is_other = str(url), False
+        with trying_to(f"read {url}"), suppress(FileNotFoundError):
+            is_other = url.stat().st_size > 0 and _MARK not in url.read_range(0, 64)
+    else:
+        empty = os.path.isfile(path) and not os.path.getsize(path)
+        is_other = os.path.exists(path) and not empty and not is_manifest(path)
+    if is_other:
         raise UsageError(f"{path} exists and is not a manifest; choose another name with -o")
 
 
@@ -331,6 +339,19 @@ def _read(path: Location) -> _Stored:
         ):
             raise DataError(f"{path} is not a sound manifest (its lists disagree); {remedy}")
     return stored
+
+
+def _seen_from(manifest: Location, place: str) -> str:
+    """Relative wherever the two could be moved together."""
+    if isinstance(manifest, Path):
+        return place if is_url(place) else os.path.relpath(place, manifest.parent)
+    if not is_url(place):
+        raise UsageError(
+            f"{manifest} is a URL, and its readers would not find {place}. Save the manifest on a "
+            "disk, and upload it together with its corpus"
+        )
+    is_near = place.split("/")[:3] == manifest.text.split("/")[:3]
+    return os.path.relpath(place, manifest.parent.text) if is_near else place
 
 
 def _join(folder: str, relative: str) -> str:

@@ -14,6 +14,7 @@ from typing import TypeVar
 from xxhash import xxh3_64_intdigest
 
 from samestep.core.errors import DataError
+from samestep.data import stand_ins
 from samestep.data.page_cache import PAGE_BYTES, PageCache
 from samestep.data.retry import ReadFailed
 from samestep.system.paths import is_url
@@ -71,7 +72,7 @@ def cache_ranges(ranges: Sequence[Range]) -> None:
 def open_file(path: str) -> io.BufferedReader:
     """Opens a local file or an object for reading."""
     if not is_url(path):
-        return open(path, "rb")
+        return stand_ins.opened(path)
     return io.BufferedReader(RangeFile(size_of(path), partial(_read_range, path)))
 
 

@@ -9,7 +9,7 @@ import msgspec
 import xxhash
 
 from samestep.core.errors import DataError
-from samestep.data import compression, formats, pool
+from samestep.data import compression, formats, pool, stand_ins
 from samestep.data.formats.base import Format, Survey, Unsound
 
 
@@ -65,12 +65,12 @@ def _survey(path: str, format: Format) -> Input:
             survey = Survey(layout=format.layout, copy_bytes=size)
         else:
             raise Unsound(f"{format.layout.format} files are read in place. Decompress it first")
-    facts = (path, status.st_size, status.st_mtime_ns, status.st_ctime_ns, survey)
+    facts = (*stand_ins.version_of(path, status), survey)
     key = xxhash.xxh3_128_hexdigest(msgspec.json.encode(facts))
     return Input(path, status.st_size, status.st_mtime_ns, key, survey)
 
 
 def _is_parquet(path: str, format: Format) -> bool:
     """Names such as `a.parquet.gz` often tell of the codec inside an ordinary Parquet file."""
-    with open(path, "rb") as stream:
+    with stand_ins.opened(path) as stream:
         return format.layout.format == "parquet" and stream.read(4) == b"PAR1"

@@ -9,6 +9,7 @@ from pathlib import PurePosixPath
 
 import xxhash
 
+from samestep.data import stand_ins
 from samestep.data.retry import WRONG_PATH
 from samestep.system.paths import is_url
 from samestep.system.stores import Url
@@ -21,8 +22,9 @@ def sample_of(path: str, size: int) -> str:
     start = max(size - SAMPLE_BYTES, 0) // 2
     if is_url(path):
         return xxhash.xxh3_64_hexdigest(Url(path).read_range(start, start + SAMPLE_BYTES))
-    with open(path, "rb") as file:
-        return xxhash.xxh3_64_hexdigest(os.pread(file.fileno(), SAMPLE_BYTES, start))
+    with stand_ins.opened(path) as file:
+        file.seek(start)
+        return xxhash.xxh3_64_hexdigest(file.read(SAMPLE_BYTES))
 
 
 def may_be(path: str, size: int, sample: str) -> bool:

@@ -24,7 +24,14 @@ _LASTING = {
     FileExistsError: errno.EEXIST,
     PermissionError: errno.EACCES,
 }
-_RIGHTS = {"ls": "list", "pipe_file": "write", "rm_file": "delete"}
+_RIGHTS = {
+    "ls": "list",
+    "find": "list",
+    "pipe_file": "write",
+    "put_file": "write",
+    "rm_file": "delete",
+}
+_VERSIONS = "ETag", "etag", "mtime"  # Each store's library has one of these.
 _REQUEST_BYTES = 32 << 20
 _SILENCE_S, _SILENCES = 240.0, ("ReadTimeoutError", "AioReadTimeoutError", "FSTimeoutError")
 _S3 = "s3", "s3a"
@@ -34,6 +41,12 @@ _clients: dict[tuple[str, int], Any] = {}  # A fork must not close its parent's 
 
 class Stat(NamedTuple):
     st_size: int
+
+
+class Listed(NamedTuple):
+    url: "Url"
+    size: int
+    version: str  # It changes when the object is written again.
 
 
 @dataclass(frozen=True)
@@ -58,6 +71,15 @@ class Url:
     def iterdir(self) -> list["Url"]:
         return [self / posixpath.basename(name) for name in self._call("ls", detail=False)]
 
+    def below(self) -> list[Listed]:
+        """This object, or else all those in this folder and in any below it."""
+        scheme = self.text.partition("://")[0]
+        return [
+            Listed(Url(f"{scheme}://{name}"), x["size"], str([x.get(key) for key in _VERSIONS]))
+            for name, x in sorted(self._call("find", detail=True).items())
+            if x["type"] == "file" and not name.endswith("/")
+        ]
+
     def stat(self) -> Stat:
         return Stat(self._call("size"))
 
@@ -77,6 +99,10 @@ class Url:
         if self.text.partition("://")[0] in _S3:  # Its time-out runs only once all is sent.
             options["timeout"] = _WRITE_S + memoryview(content).nbytes / _LEAST_BYTES_PER_S
         self._call("pipe_file", bytes(content), **options)
+
+    def upload(self, file: os.PathLike[str]) -> None:
+        """Like `write`, for what may not fit in memory."""
+        self._call("put_file", os.fspath(file))
 
     def unlink(self, missing_ok: bool = False) -> None:
         try:
@@ -122,7 +148,8 @@ def _request(store: Any, method: str, url: str, *arguments: object, **options: o
     That also finds the object for which a store has refused an exclusive write without saying so.
     """
     try:
-        return getattr(store, method)(url, *arguments, **options)
+        ordered = (*arguments, url) if method == "put_file" else (url, *arguments)
+        return getattr(store, method)(*ordered, **options)
     except OSError as error:
         if error.errno == errno.EINVAL:
             with suppress(FileNotFoundError):

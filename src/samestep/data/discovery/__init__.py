@@ -29,6 +29,8 @@ class Found:
     partitions: list[Values]
     """For each file, the columns that its folders add if it is a table."""
     selection: Selection
+    url: str = ""
+    """That of `root`, if the files only stand in for a store's objects."""
 
 
 def discover(

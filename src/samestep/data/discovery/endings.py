@@ -6,7 +6,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 
 from samestep.core.errors import DataError, UsageError
-from samestep.data import compression
+from samestep.data import compression, stand_ins
 from samestep.data.discovery import json_shapes
 from samestep.data.discovery.selection import Selection
 from samestep.data.formats import COLUMNAR
@@ -153,7 +153,7 @@ def _pair_megatron_indexes(selection: Selection) -> bool:
     paired = {path for path in indexes if path[:-4] in stems}
     selection.forget(paired)
     for path in sorted(filter(os.path.isfile, indexes & selection.files)):
-        with open(path, "rb") as index:
+        with stand_ins.opened(path) as index:
             if index.read(7) == b"MMIDIDX":
                 raise DataError(f"cannot index {path} without {path[:-4]}.bin")
     return bool(paired)

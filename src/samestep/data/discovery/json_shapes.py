@@ -15,7 +15,7 @@ from itertools import combinations
 import msgspec
 
 from samestep.core.errors import DataError
-from samestep.data import compression, pool
+from samestep.data import compression, pool, stand_ins
 from samestep.data.discovery.selection import Selection, in_order
 from samestep.data.formats.base import Unsound
 from samestep.data.table import MAX_RECORD_BYTES
@@ -49,7 +49,7 @@ def holds_records(path: str, field: str | None = None) -> bool:
     is_array = ARRAY_OF_OBJECTS.match(b"".join(line[:64] for line in lines))
     if not is_array and not (lines[1:] and _fields(lines[0])):
         return False
-    with open(path, "rb") as stream:
+    with stand_ins.opened(path) as stream:
         return not field or f'"{field}":'.encode() in stream.read(FIELD_SEARCH_BYTES)
 
 

@@ -26,6 +26,8 @@ READERS = {
 }
 """The reader of each name of metadata. The first reader that recognises a folder decides."""
 READERS_ABOVE = READERS | dict.fromkeys(huggingface.CARDS, huggingface.card_above)
+NAMES = {*READERS, "index.json"} - {"snapshots"}
+"""Of the files, or their folder, that are read to tell which others are data."""
 ICEBERG = "metadata/*.metadata.json*"
 UNSUPPORTED = {
     ".hoodie": "a Hudi table",

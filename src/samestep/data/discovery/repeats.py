@@ -10,7 +10,7 @@ from typing import NoReturn
 import xxhash
 
 from samestep.core.errors import UsageError
-from samestep.data import compression
+from samestep.data import compression, stand_ins
 from samestep.data.discovery import endings
 from samestep.data.discovery.selection import Selection, in_order
 
@@ -65,14 +65,14 @@ def _sample(path: str) -> Hashable:
     The same rows in two partitions, such as `lang=en/` and `lang=de/`, are different records.
     """
     partition = tuple(name for name in os.path.dirname(path).split(os.sep) if "=" in name)
-    with open(path, "rb", buffering=0) as stream:
+    with stand_ins.opened(path) as stream:
         stream.seek(max(stream.seek(0, os.SEEK_END) - SAMPLE_BYTES, 0) // 2)
         return partition, xxhash.xxh3_64_intdigest(stream.read(SAMPLE_BYTES))
 
 
 def _digest(path: str) -> int:
     digest = xxhash.xxh3_128()
-    with open(path, "rb") as stream:
+    with stand_ins.opened(path) as stream:
         while chunk := stream.read(1 << 20):
             digest.update(chunk)
     return digest.intdigest()

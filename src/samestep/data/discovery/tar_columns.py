@@ -141,7 +141,9 @@ def _members(path: str, most: int | None) -> list[tuple[str, str]]:
         compression.opened(path) as stream,
         tarfile.open(fileobj=stream, mode="r|", encoding="utf-8", errors="backslashreplace")
         if compression.suffix(path)
-        else tarfile.open(path, "r:", encoding="utf-8", errors="backslashreplace") as archive,
+        else tarfile.open(
+            None, "r:", stream, encoding="utf-8", errors="backslashreplace"
+        ) as archive,
     ):
         return [(key, extension) for key, extension, _ in islice(fields(archive), most)]
     return []

@@ -12,7 +12,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from samestep.data import pool
+from samestep.data import pool, stand_ins
 from samestep.data.discovery import splits
 from samestep.data.discovery.selection import Selection
 from samestep.data.formats.token_headers import known_header
@@ -50,15 +50,16 @@ class _File:
 
     def read(self, first: int, most: int) -> NDArray[Any]:
         count, offset = min(most, self.count - first), self._start + first * self._dtype.itemsize
-        with naming(self.path):
-            return np.fromfile(self.path, self._dtype, count, offset=offset)
+        with naming(self.path), stand_ins.opened(self.path) as stream:
+            stream.seek(offset)
+            return np.frombuffer(stream.read(max(count, 0) * self._dtype.itemsize), self._dtype)
 
     def sample(self) -> NDArray[Any]:
         with naming(self.path):
             return np.frombuffer(spread_sample(self.path, self._start), self._dtype)
 
     def rows(self) -> int:
-        with naming(self.path), open(self.path, "rb") as stream:
+        with naming(self.path), stand_ins.opened(self.path) as stream:
             header = known_header(stream, self._size) if self._start else None
         return self.count // header.row if header and header.row else 0
 

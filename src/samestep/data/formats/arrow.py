@@ -10,6 +10,7 @@ from collections.abc import Iterator, Sequence
 import pyarrow as pa
 import xxhash
 
+from samestep.data import stand_ins
 from samestep.data.formats import ipc_metadata
 from samestep.data.formats.base import Unsound
 from samestep.data.formats.block_file import BlockFile, hash_range, low_bits
@@ -122,7 +123,7 @@ class _Stream(_Ipc):
 
     def _messages(self) -> Iterator[tuple[int, int, str]]:
         """For each message, the offset of its block, the block's size so far, and its type."""
-        with pa.memory_map(self._path) as stream:
+        with _whole(self._path) as stream:
             stream.seek(offset := len(self._head))
             for message in pa.ipc.MessageReader.open_stream(stream):
                 yield offset, stream.tell() - offset, message.type
@@ -132,6 +133,12 @@ class _Stream(_Ipc):
                     raise Unsound(f"it is damaged: a second stream begins at byte {offset:,}")
             if stream.tell() != stream.size():
                 raise Unsound(f"it is damaged: more follows the stream's end at byte {offset:,}")
+
+
+def _whole(path: str) -> pa.NativeFile:
+    """Through a map, the batches that are passed over are not read."""
+    is_object = stand_ins.stands_in(path)
+    return pa.PythonFile(stand_ins.opened(path), "r") if is_object else pa.memory_map(path)
 
 
 def _chosen(batch: pa.RecordBatch, columns: Sequence[str]) -> pa.Table:

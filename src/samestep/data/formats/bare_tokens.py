@@ -11,6 +11,7 @@ from typing import Any
 
 import numpy as np
 
+from samestep.data import stand_ins
 from samestep.data.formats.token_types import FEWEST_TOKENS, doubt_about_type
 
 SAMPLE_BYTES = 1 << 20
@@ -23,8 +24,8 @@ NAME = re.compile(rb"[A-Z]{3}[A-Z0-9]|[A-Za-z]{6}|[ -~]{12}|[!-~]{4}[\x01-\x0f]\
 
 def doubt_about(path: str, dtype: np.dtype[Any]) -> str | None:
     """Why the file does not seem to be bare tokens of this type, and what to do about it."""
-    with open(path, "rb") as stream:
-        sample, size = stream.read(SAMPLE_BYTES), os.fstat(stream.fileno()).st_size
+    with stand_ins.opened(path) as stream:
+        sample, size = stream.read(SAMPLE_BYTES), os.path.getsize(path)
     if dtype.kind == "f" or size < FEWEST_TOKENS * dtype.itemsize:
         return None
     if sign := _sign_of_a_header(sample, size, dtype):

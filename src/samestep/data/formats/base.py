@@ -7,6 +7,7 @@ from typing import Any, ClassVar, Protocol
 import msgspec
 import numpy as np
 
+from samestep.data import stand_ins
 from samestep.data._records import checksum
 from samestep.data.manifest import Layout
 from samestep.data.table import ENTRY, MAX_RECORD_BYTES, Entries
@@ -104,7 +105,7 @@ def check_length(length: int, offset: int) -> None:
 
 def scan_ranges(path: str, ranges: Iterable[tuple[int, int]]) -> Scan:
     """Checksum the records at these (offset, length) pairs."""
-    with open(path, "rb", buffering=1 << 18) as stream:
+    with stand_ins.opened(path, buffering=1 << 18) as stream:
 
         def entry(offset: int, length: int) -> tuple[int, int, int]:
             check_length(length, offset)

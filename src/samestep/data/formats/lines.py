@@ -14,6 +14,7 @@ from typing import BinaryIO
 import numpy as np
 
 from samestep.core.reduce.tree import cut
+from samestep.data import stand_ins
 from samestep.data._records import scan_lines
 from samestep.data.formats import base
 from samestep.data.formats.base import Format, Scan, Survey, Unsound
@@ -35,7 +36,7 @@ class Text(Format):
 
     def scan(self, path: str, piece: int, pieces: int) -> Scan:
         found, entries, strays = bytearray(), np.empty(4096, ENTRY), 0
-        with open(path, "rb") as stream:
+        with stand_ins.opened(path) as stream:
             if piece == 0:
                 self._check_start(stream.readline(CHUNK_BYTES), stream.read(1))
             for offset, text in _chunks(stream, cut(stream.seek(0, os.SEEK_END), pieces, piece)):

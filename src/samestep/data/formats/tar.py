@@ -13,6 +13,7 @@ from typing import Any, ClassVar
 from msgspec import Struct
 from msgspec.structs import replace
 
+from samestep.data import stand_ins
 from samestep.data.formats import base
 from samestep.data.formats.base import Format, Scan, Surveyed, Unsound
 
@@ -46,7 +47,7 @@ class Tar(Format):
         try:
             samples = _samples(path, self.as_is) if os.path.getsize(path) else []
         except (tarfile.TarError, ValueError, OverflowError, RecursionError) as error:
-            with open(path, "rb") as stream:
+            with stand_ins.opened(path) as stream:
                 base.refuse_other_types(stream.read(32))
             raise Unsound(f"it is truncated, damaged or not a tar archive ({error})") from None
         _refuse_halves(samples)
@@ -72,7 +73,10 @@ def _field(name: str) -> tuple[str, str] | None:
 
 def _samples(path: str, any_padding: bool) -> list[_Sample]:
     samples: list[_Sample] = []
-    with tarfile.open(path, "r:", encoding="utf-8") as archive:
+    with (
+        stand_ins.opened(path) as stream,
+        tarfile.open(None, "r:", stream, encoding="utf-8") as archive,
+    ):
         for key, extension, member in fields(archive):
             if not member.isfile() or member.issparse():
                 raise Unsound(
@@ -93,7 +97,7 @@ def _samples(path: str, any_padding: bool) -> list[_Sample]:
 def _check_end(path: str, end: int) -> None:
     """tarfile takes a cut between members, a damaged header or a hole for the archive's end."""
     size = os.path.getsize(path)
-    with open(path, "rb") as stream:
+    with stand_ins.opened(path) as stream:
         stream.seek(end)
         chunks = iter(lambda: stream.read(1 << 20), b"")
         if size - end < tarfile.BLOCKSIZE or any(chunk.strip(b"\0") for chunk in chunks):

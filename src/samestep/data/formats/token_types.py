@@ -6,10 +6,12 @@ Read at another width, one of the two stops being true. journal/token-types.md h
 
 import os
 import random
-from typing import Any
+from typing import Any, BinaryIO
 
 import numpy as np
 from numpy.typing import NDArray
+
+from samestep.data import stand_ins
 
 FEWEST_TOKENS, _FEWEST_BYTES = 16, 128
 _BLOCK_BYTES, _MOST_BLOCKS = 1 << 14, 1024
@@ -24,11 +26,11 @@ def is_mask(path: str, start: int, *, needs_a_one: bool) -> bool:
     Of a large file only a sample is read, which is spread over all of it.
     """
     seen = set[int]()
-    with open(path, "rb") as stream:
-        end = os.fstat(stream.fileno()).st_size
+    with stand_ins.opened(path) as stream:
+        end = os.path.getsize(path)
         blocks = range(start, end, _BLOCK_BYTES)
         for offset in blocks[:: -(len(blocks) // _MOST_BLOCKS + 1)]:
-            block = os.pread(stream.fileno(), _BLOCK_BYTES, offset)
+            block = _read_at(stream, offset, _BLOCK_BYTES)
             seen.update(np.flatnonzero(np.bincount(np.frombuffer(block, np.uint8))).tolist())
             if not any(map(seen.issubset, _MASK_BYTES)):
                 return False
@@ -37,10 +39,15 @@ def is_mask(path: str, start: int, *, needs_a_one: bool) -> bool:
 
 def spread_sample(path: str, start: int) -> bytes:
     """Pieces from all over a file. They are unevenly spaced, so as not to keep step with rows."""
-    with open(path, "rb") as stream:
-        pieces = range(start, os.fstat(stream.fileno()).st_size, _PIECE_BYTES)
+    with stand_ins.opened(path) as stream:
+        pieces = range(start, os.path.getsize(path), _PIECE_BYTES)
         chosen = sorted(random.Random(0).sample(pieces, min(len(pieces), _PIECES)))
-        return b"".join(os.pread(stream.fileno(), _PIECE_BYTES, offset) for offset in chosen)
+        return b"".join(_read_at(stream, offset, _PIECE_BYTES) for offset in chosen)
+
+
+def _read_at(stream: BinaryIO, offset: int, size: int) -> bytes:
+    stream.seek(offset)
+    return stream.read(size)
 
 
 def are_spread_alike(first: str, second: str) -> bool:

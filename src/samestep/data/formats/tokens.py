@@ -12,6 +12,7 @@ import numpy as np
 
 from samestep.core.errors import DataError, UsageError
 from samestep.core.reduce.tree import cut
+from samestep.data import stand_ins
 from samestep.data._records import checksum
 from samestep.data.formats import base
 from samestep.data.formats.bare_tokens import doubt_about
@@ -109,7 +110,7 @@ class Tokens(Format):
     def _read(self, file: int, offset: int, length: int) -> memoryview:
         parts = []
         for span in self._joined.spans(file, offset, length):
-            with open(self._paths[span.file], "rb") as stream:
+            with stand_ins.opened(self._paths[span.file]) as stream:
                 stream.seek(span.offset)
                 parts.append(stream.read(span.length))
         if len(data := b"".join(parts)) != length:
@@ -128,7 +129,7 @@ class Tokens(Format):
 
     def header(self, path: str, size: int) -> Header:
         given = self.layout.header_bytes
-        with open(path, "rb") as stream:
+        with stand_ins.opened(path) as stream:
             if header := known_header(stream, size):
                 if given not in (None, header.start):
                     raise Unsound(f"its header has {header.start} bytes. Leave out --header-bytes")
