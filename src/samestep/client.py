@@ -299,15 +299,14 @@ class Target:
             yield Target(None, self.addresses, self.secret, (runner, client))
 
     def status(self, timeout_s: float = TIMEOUT_S) -> Status:
-        """Asks the leader, or reads the ledgers of a run that is over. Raises `NoLeader`."""
-        return self._run(self._own_status, timeout_s) or self._stored_status()
+        """Asks the leader, or reads the ledgers of a run that is over. Raises `NoLeader`.
 
-    def best_status(self, timeout_s: float = TIMEOUT_S) -> Status:
-        """The same, but a shared folder whose job is out of reach gives its own copy."""
-        if not (self.folder and self._through_shared):
-            return self.status(timeout_s)
+        A shared folder whose job is out of reach gives its own copy instead.
+        """
+        if not self._through_shared:
+            return self._true_status(timeout_s)
         try:
-            return self.status(timeout_s / 2)
+            return self._true_status(timeout_s / 2)
         except (NeedsSecret, NoLeader) as error:
             status = self._stored_status()
             if status.state == "interrupted" and self.is_held(status):
@@ -319,6 +318,9 @@ class Target:
         if (shared := self._own_shared()) is None:
             return False
         return f"{FolderClaim(shared).owner():016x}" == status.job and is_in_use(shared)
+
+    def _true_status(self, timeout_s: float) -> Status:
+        return self._run(self._own_status, timeout_s) or self._stored_status()
 
     def _stored_status(self) -> Status:
         assert self.folder is not None
@@ -424,13 +426,13 @@ class Target:
         end, order = time.monotonic() + within_s, Drain(machine, within_s)
         may_lose = self.folder is not None and not self.folder.shared()
         with (self._by_addresses(timeout_s) if may_lose else self).connected() as target:
-            status = target.status(timeout_s)
+            status = target._true_status(timeout_s)
             leavers = Leavers(order, status, time.monotonic(), patience_s=timeout_s)
             while (untold := leavers.review(status, time.monotonic())) is not None:
                 for agent in untold:
                     target.request(Drain(agent.address, end - time.monotonic()), timeout_s)
                 time.sleep(0.1)
-                status = target.status(timeout_s)
+                status = target._true_status(timeout_s)
         return bool(leavers.named)
 
     def _that_hears_the_end(self, timeout_s: float) -> "Target":
@@ -458,7 +460,7 @@ class Target:
         return Target(None, tuple(note.coordinators), secret)
 
     def _stop(self, timeout_s: float) -> Status:
-        while not self.ended(status := self.status(timeout_s)):
+        while not self.ended(status := self._true_status(timeout_s)):
             # The request is repeated, because a launcher may only now be opening its run.
             self.request(StopRequest(), timeout_s)
             time.sleep(0.1)

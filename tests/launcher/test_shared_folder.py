@@ -677,5 +677,5 @@ def test_the_shared_folder_of_a_job_that_is_resuming_does_not_read_as_stopped(sh
     during = target.status()
     (shell.folder / "go").touch()
     job.ends_with(0)
-    assert (during.state, during.run, target.status().state) == ("interrupted", 2, "finished")
+    assert (during.state, during.run, target.status().state) == ("running", 2, "finished")
     assert not list(shell.folder.glob("shared/samestep.run-*"))

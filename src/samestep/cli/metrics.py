@@ -48,7 +48,7 @@ class _JobCollector(Collector):
 
     def collect(self) -> Iterator[Metric]:
         try:
-            status = self._target.best_status(_TIMEOUT_S)
+            status = self._target.status(_TIMEOUT_S)
         except NoLeader as error:
             state, coordinators = "unavailable", error.coordinators
         else:

@@ -34,7 +34,7 @@ def status(
         with target.connected() as followed:
             return _watch(followed, timeout, json=json)
     try:
-        print_status(found := target.best_status(timeout), json=json)
+        print_status(found := target.status(timeout), json=json)
         if doubt := _doubt(target, found):
             print(f"samestep: {doubt}", file=sys.stderr)
     except NoLeader as error:
@@ -79,7 +79,7 @@ def _updates(target: Target, timeout_s: float) -> Iterator[Status | NoLeader]:
     was_there = False  # A watch may begin before its job does.
     while True:
         try:
-            status = target.best_status(timeout_s)
+            status = target.status(timeout_s)
         except NoLeader as error:
             yield error
             if was_there and error.are_all_gone and target.folder is None:
