@@ -28,6 +28,7 @@ Each file here records one design decision: the problem, the options with their 
 - [What a Parquet or Arrow value becomes](columnar-values.md)
 - [A damaged index](damaged-index.md)
 - [Lanes for mixtures and phases](dealt-lanes.md)
+- [Indexing a corpus in a store](indexing-in-a-store.md)
 - [Mixtures](mixtures.md)
 - [The order](order.md)
 - [Phases: changing the data without moving the past](phases.md)
@@ -101,6 +102,7 @@ Each file here records one design decision: the problem, the options with their 
 - [Dealing again within a step](dealing-again.md)
 - [Changing the machines without a roll call](changes.md)
 - [A checkpoint that churn has made overdue](overdue-checkpoints.md)
+- [Running a pool from its store's URL](running-a-pool-from-its-url.md)
 - [Slots that move, and zones that nobody named](slots-and-zones.md)
 - [Which spare may take a lost machine's place](spare-sizes.md)
 - [The waits of the launcher, the leader and the agent](waits.md)
