@@ -24,16 +24,16 @@ One mechanism serves arrivals, notices and losses, with or without `balance` and
 | Nothing is shown beside unsaved data, a sink that restored data stands for, or data that the step function reads and that is not compared | A copy would lack it | `Carried._search` |
 | If the step function can read some of the data, a name is shown only if its digest is what it was before that function ran | Survivors that have all run it twice would be equal and wrong. This doubles the cost | `Donor.show` |
 | The tripwire stays on beside such data | Or a first change to more of it would wait for a search | `SelfCheck.begin_pass` |
-| Before a rank shows anything, it compares each unnamed part that the loop's source writes to | [Or a first change to it would wait for a search](bugs/a-first-change-waits-for-a-search.md) | `FirstChanges` |
+| Before a rank shows anything, it checks that all unnamed data is unchanged | [Or a first change to it would wait for a search](bugs/a-first-change-waits-for-a-search.md) | `FirstChanges` |
 | In a replay, the keepers of the last new step stay keepers | The ledger knows that such a rank's data will differ, which its votes do not yet show | `donors.found_in` |
 | No log, timing or data of the step function is shown | It is not compared whole, and the donor may be inside that function | `Carried._kept` |
 | A rank that may make a call alone needs more, unless that only prints to the terminal, opens a file or ends the process | `getattr(rows, "append")` on one rank shows no write | `Foresight.calls_apart` |
-| Nothing is shown if that takes over 1% of a step, except at a search or during a probation | Then all ranks are keepers, as before | `Donor.show` |
+| Nothing is shown if the digests take over 1% of a step, or that check 2%, except in a view's first steps, at a planned change or during a probation | Then all ranks are keepers, as before | `Donor.show` |
 | After an unwarned loss, two survivors must have run the last pass, and one be no keeper | Otherwise the probation compares a donor with its own copy | `donors.at_hand` |
 | While a rank has no vote, no keeper ceases to be one | The voters' agreement says nothing of it | `Showing.common` |
 
 **The limit.** A rank's own change is lost if that rank dies before its next vote. Under `balance`, that vote may be many passes away.
-A first change to data that no search has named, and that the loop's source shows no write to, still waits for a search. A program that carries nothing has [both limits](bugs/donor-lacks-the-change.md) today. One with a counter was spared them by its replays, and no longer is.
+A program that carries nothing has [that limit and a wider one](bugs/donor-lacks-the-change.md).
 
 ### What it asks of the protocol
 
@@ -85,7 +85,7 @@ The script is a small Llama with Muon, AdamW, an EMA, validation, a bar and a be
 | A list of 100,000 floats, by itself | 4.4 ms | 0.65 to 1.5 ms | Only what was appended is encoded. The rest is one copy and one `memcmp` |
 
 **So an unwarned loss is cheap from steps of about 8 ms, or 0.1 s with such a list,** and twice that if the step function can read the data. Arrivals and notices need no such step.
-The later watch for first changes adds 0.03 to 0.3 ms, for one to seven parts, which counts against the same 1%.
+[The watch for first changes](bugs/a-first-change-waits-for-a-search.md) comes on top, with a share of its own.
 A wrong guess: that this cost was why a kill beside a flag that was set once still repeated 207 slots of 240. The program's own `os.kill` on one rank had made that rank a keeper. It now repeats 1.
 
 ### Under churn

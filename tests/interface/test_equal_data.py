@@ -29,6 +29,20 @@ rows, count, best = [], 0, {"loss": 99}
 """
 EQUAL = "note(n); rows.append(n); count += n; best['loss'] = min(best['loss'], abs(n - 3))\n"
 ALONE = "if job.rank == 2 and n == 68:"
+LOG = """
+import logging
+class Kept(logging.Handler):
+    rows = []
+    def emit(self, record): self.rows.append(record.msg)
+log = logging.getLogger("own"); log.addHandler(kept := Kept())
+"""
+CALLBACK = """
+import operator
+class Callback:
+    def __init__(self): self.calls = self.odd = 0
+    def end(self, bad): self.calls += 1; self.odd += bad
+callback = Callback()
+"""
 WHOLE = f"{[*range(STEPS)]} {sum(range(STEPS))} {{'loss': 0}}"
 
 
@@ -114,8 +128,15 @@ def test_a_hidden_change_counts_from_the_next_vote_though_no_search_is_due(shell
         ("seen = np.zeros(10**5, int)", "seen[777] += bad", "seen.sum()"),
         ("import io; out = io.StringIO()", f"{ALONE} print(file=out)", "len(out.getvalue())"),
         ("left = iter(range(3))", f"{ALONE} print(*left)", "int(not [*left])"),
+        ("seen = np.zeros(10**5, int)", "np.add(seen[777:778], bad, seen[777:778])", "seen.sum()"),
+        (LOG, "log.warning('odd') if bad else None", "len(kept.rows)"),
+        (CALLBACK, "operator.methodcaller('end', bad)(callback)", "callback.odd"),
+        ("ids = [0] * 5000", "list.__setitem__(ids, 2500, ids[2500] + bad)", "sum(ids)"),
     ],
-    ids=["variable", "key", "nested", "attribute", "array", "buffer", "iterator"],
+    ids=[
+        *("variable", "key", "nested", "attribute", "array", "buffer", "iterator"),
+        *("library", "handler", "callback", "long"),
+    ],
 )
 def test_so_does_a_first_change_to_data_that_no_search_has_named(shell, before, change, after):
     loop = f"bad = (n, me()) == (68, 2)\n{change}\n{dies(2, 69)}\nif n > 60: time.sleep(0.2)"

@@ -15,7 +15,8 @@ from samestep.worker.donor import Donor
 def test_it_shows_only_what_that_function_is_known_to_have_left_alone(looks_before, after, shown):
     """Survivors that have all run it twice would be equal, so no probation could tell."""
     data = {"rows": 1, "count": 1}
-    donor = Donor(SimpleNamespace(names=(READ,), givable=data, needed={*data}, digests=data.copy))
+    carried = SimpleNamespace(names=(READ,), givable=data, needed={*data}, digests=data.copy)
+    donor = Donor(carried, SimpleNamespace(may_be_any=bool))
     donor.show(surely=True, runs_apart=False)  # No step allows for what that has cost.
     donor.begin_body(surely=looks_before)
     data["rows"] = after

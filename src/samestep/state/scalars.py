@@ -6,6 +6,7 @@ from typing import Any
 
 import numpy as np
 from msgspec.msgpack import Encoder, Ext
+from numpy.typing import NDArray
 from xxhash import xxh3_64, xxh3_64_intdigest
 
 _PLAIN = frozenset({type(None), bool, int, float, str, bytes})
@@ -62,6 +63,14 @@ def _begins_with(items: list[Any], start: list[Any]) -> bool:
     """By the items' addresses. `==` would take 1 for 1.0, and `is` in a loop is 50 times slower."""
     if len(items) < len(start):
         return False
-    # A list has its header, its length, and then the address of its items.
-    fields = (id(each) + object.__basicsize__ + _WORD for each in (items, start))
-    return not _memcmp(*map(ctypes.c_void_p.from_address, fields), len(start) * _WORD)
+    return not _memcmp(_items_of(items), _items_of(start), len(start) * _WORD)
+
+
+def addresses_of(items: list[Any]) -> NDArray[np.uintp]:
+    """The list must be the caller's own, so that no other thread moves it."""
+    return np.frombuffer(ctypes.string_at(_items_of(items), len(items) * _WORD), np.uintp)
+
+
+def _items_of(items: list[Any]) -> ctypes.c_void_p:
+    """A list has its header, its length, and then the address of its items."""
+    return ctypes.c_void_p.from_address(id(items) + object.__basicsize__ + _WORD)

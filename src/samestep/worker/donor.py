@@ -5,20 +5,26 @@ See journal/donors.md.
 
 import time
 from collections import deque
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Collection, Sequence
 
 from samestep.core.carried import READ
 from samestep.core.common import DONATED, Shown
 from samestep.state.outside.carried import Carried
+from samestep.worker.first_changes import FirstChanges
 
-_SHARE_OF_A_STEP = 0.01
+_SHARE_OF_A_STEP = 0.01  # For the digests, and as much for the searches that the watch calls for.
+_SHARE_OF_WATCH = 0.02  # A small Llama's takes 1%, and a loss must not cost it a replay by chance.
 _TIMINGS = 4
+_MOST_CREDIT_S = 1.0
+_SELDOM_S = 0.1  # What a watch may take at a step that has had a search.
 
 
 class Donor:
-    def __init__(self, carried: Carried) -> None:
-        self._carried = carried
-        self._costs_s: deque[float] = deque(maxlen=_TIMINGS)
+    def __init__(self, carried: Carried, first_changes: FirstChanges) -> None:
+        self._carried, self._first_changes = carried, first_changes
+        self._credit_s = _MOST_CREDIT_S  # For the searches that first changes call for.
+        self._digests_s: deque[float] = deque(maxlen=_TIMINGS)
+        self._watches_s: deque[float] = deque(maxlen=_TIMINGS)
         self._steps_s: deque[float] = deque(maxlen=_TIMINGS)
         self._shown: Collection[str] = ()  # The names that this rank kept at its last vote,
         self._told: Collection[str] = ()  # and at the last that was committed.
@@ -27,6 +33,7 @@ class Donor:
 
     def step_took(self, seconds: float) -> None:
         self._steps_s.append(seconds)
+        self._credit_s = min(self._credit_s + _SHARE_OF_A_STEP * seconds, _MOST_CREDIT_S)
 
     def begin_pass(self) -> None:
         self._told, self._before = self._shown, {}
@@ -34,34 +41,45 @@ class Donor:
     def begin_body(self, *, surely: bool) -> None:
         """Call before the step function first runs for a step."""
         self._before = dict.fromkeys(self._carried.givable, 0)
-        if READ in self._carried.names:
-            self._before |= self._digests(surely=surely)
+        if READ in self._carried.names and (surely or self._is_cheap()):
+            self._before |= self._digests()
 
-    def show(self, *, surely: bool, runs_apart: bool, watch: Callable[[], float] = float) -> Shown:
+    def show(self, *, surely: bool, runs_apart: bool, has_searched: bool = False) -> Shown:
         """Unless `surely`, it shows nothing if that would slow the job. The rank is then a keeper.
 
         It leaves out what the step function may both read and have changed. After a fault all
         ranks have run that twice, so they could be equal and wrong.
-
-        `watch` has any data named that has begun to change, and says what each call of it costs.
         """
         carried = self._carried
-        digests = self._digests(surely=surely, watch=watch)
-        self._shown = carried.needed
+        # Searches are seldom, so the costs are then measured again.
+        is_due = surely or (has_searched and min(self._watches_s, default=0) < _SELDOM_S)
+        shows = carried.givable and (is_due or self._is_cheap()) and self._vouches(surely=surely)
+        digests, self._shown = self._digests() if shows else {}, carried.needed
         if READ in carried.names:
             digests = {x: now for x, now in digests.items() if self._before.get(x, now) == now}
         return Shown(digests, len(carried.needed) + runs_apart) if digests else Shown()
 
-    def _digests(self, *, surely: bool, watch: Callable[[], float] = float) -> dict[str, int]:
-        """They are timed by the thread's own clock, which other work on the host does not move."""
-        carried = self._carried
-        allowed_s = _SHARE_OF_A_STEP * max(self._steps_s, default=0) / (1 + (READ in carried.names))
-        if not carried.givable or not (surely or min(self._costs_s, default=0) <= allowed_s):
-            return {}
-        watch_s = watch()
+    def _is_cheap(self) -> bool:
+        """Costs are timed by the thread's own clock, which other work on the host does not move."""
+        digests_s = min(self._digests_s, default=0) * (1 + (READ in self._carried.names))
+        watch_s, step_s = min(self._watches_s, default=0), max(self._steps_s, default=0)
+        return digests_s <= _SHARE_OF_A_STEP * step_s and watch_s <= _SHARE_OF_WATCH * step_s
+
+    def _vouches(self, *, surely: bool) -> bool:
+        """Has any data named that has begun to change. False if searches have taken too long."""
         began = time.thread_time()
-        digests = carried.digests()
-        self._costs_s.append(watch_s + time.thread_time() - began)
+        if not self._first_changes.may_be_any():
+            self._watches_s.append(time.thread_time() - began)
+            return True
+        if searches := surely or self._credit_s > 0:
+            self._watches_s.append(self._first_changes.search())
+        self._credit_s -= (time.thread_time() - began) * searches
+        return searches
+
+    def _digests(self) -> dict[str, int]:
+        began = time.thread_time()
+        digests = self._carried.digests()
+        self._digests_s.append(time.thread_time() - began)
         return digests
 
     def give(self, common: Collection[str]) -> bytes | None:

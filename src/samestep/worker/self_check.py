@@ -113,8 +113,8 @@ class SelfCheck:
             job=str(seen.job),
             inputs=own_files().input_texts,
         )
-        self._lost, self._rank, self._donor = self._carried.lost, rank, Donor(self._carried)
-        self._first_changes = FirstChanges(self._carried)
+        self._lost, self._rank = self._carried.lost, rank
+        self._donor = Donor(self._carried, FirstChanges(self._carried))
         is_older = self.callback is not None and not any(x and x[0] == VERSION for x in saved)
         if is_older and rank == 0 and (share := share_of(saved, rank)):
             words = {x.word for x in (*share.own, *share.common) if not x.is_quiet}
@@ -284,7 +284,7 @@ class SelfCheck:
         names = None if self._names is None else tuple(sorted(self._names))
         if self._carried:
             self._carried.look_if_touched()
-        shown = self._show(surely=go.shows or self._searched)  # This may search.
+        shown = self._show(surely=go.shows or go.thorough)  # This may search.
         saved = self._carried.names if self._carried else ()
         layers = self._state.modes.set_by_loop
         modes = self._state.modes.digests() if layers and computed() else {}
@@ -334,8 +334,7 @@ class SelfCheck:
         if self._carried is None or self._size == 1:
             return Shown()
         is_apart = bool(self._carried.givable) and self._runs_apart(self._rank, self._size)
-        watch = partial(self._first_changes.look, self._rank, self._size)
-        return self._donor.show(surely=surely, runs_apart=is_apart, watch=watch)
+        return self._donor.show(surely=surely, runs_apart=is_apart, has_searched=self._searched)
 
     def _may_run_apart(self, rank: int, size: int) -> bool:
         """No digest would show such a change if the rank were lost in the pass that made it."""

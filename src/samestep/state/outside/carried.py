@@ -35,7 +35,7 @@ from samestep.core.entries import digest_of
 from samestep.core.keepers import REST
 from samestep.state.outside import common, modules, older
 from samestep.state.outside.census import Census, Known, Path, Reached
-from samestep.state.outside.changes import Change, Reads, Search
+from samestep.state.outside.changes import Change, Compared, Reads, Search
 from samestep.state.outside.effects.lost import LostEffects
 from samestep.state.outside.encoding import Encoder
 from samestep.state.outside.foresight.options import options_off
@@ -245,8 +245,10 @@ class Carried:
     def finder(self) -> Finder:
         return self._places.finder(lambda: find_roots(self._relative, self._held)[0])
 
-    def search(self, *, compares_all: bool) -> None:
-        self._search(whole=False, compares_all=compares_all)
+    def search(self) -> tuple[list[Compared], bool]:
+        """Compares all data in full. Also says whether any variable has moved with the state."""
+        search = self._search(whole=False, compares_all=True)[0]
+        return search.compared, any(map(self._links.is_link, search.changes))
 
     @cached_property
     def tallies(self) -> tuple[str, ...]:

@@ -106,6 +106,13 @@ class Visit(NamedTuple):
     title: Title
 
 
+class Compared(NamedTuple):
+    value: Any
+    known: Known
+    parts: Parts
+    changed: Collection[str]
+
+
 class Search:
     """Unless it is `whole`, it only samples large values, and `changes` has only their names."""
 
@@ -127,6 +134,7 @@ class Search:
         self.refused: list[Change] = []  # Those that could not be encoded.
         self.were_none: set[str] = set()  # The labels of the changes that began as None.
         self.sinks: list[Change] = []  # Those with a node can be made again.
+        self.compared: list[Compared] = []  # Each object, less the containers of the state.
         self._census, self._sampler, self._saved = census, sampler, sampler.saved
         self._whole, self._uses_results, self._bulk = whole, uses_results, BulkItems(self._saved)
         self._new_encoder = partial(Encoder, sampler, modules, census, whole=whole)
@@ -194,6 +202,7 @@ class Search:
                 if has_identity(leaf) and not self._reach(title, key, steps, leaf):
                     self._pass_through(leaf, (*known.path, key, *steps))
                     self._reach(title, key, steps, leaf)
+        self.compared.append(Compared(value, known, parts, changed))
         if changed.keys() - parts.private:
             self._changed.append((visit, parts, changed))
 

@@ -8,7 +8,7 @@ from typing import Any
 from samestep.state.outside.kinds import attributes_of, is_a
 from samestep.state.tensors import imported_torch
 
-_HAVE_GLOBAL_HOOKS = "torch.nn.modules.module", "torch.optim.optimizer"
+HAVE_GLOBAL_HOOKS = "torch.nn.modules.module", "torch.optim.optimizer"
 # These add their hooks whenever they miss them. Those of transformers collect the layers' outputs.
 _ADD_ON_DEMAND = "samestep.", "transformers.utils."
 # Torch's hooks of these classes compute an attribute afresh before each forward pass.
@@ -26,7 +26,7 @@ def hooks_on(value: Any) -> tuple[int, ...]:
 
 
 def global_hooks() -> tuple[int, ...]:
-    modules = (sys.modules[name] for name in _HAVE_GLOBAL_HOOKS if name in sys.modules)
+    modules = (sys.modules[name] for name in HAVE_GLOBAL_HOOKS if name in sys.modules)
     return tuple(key for module in modules for key in hooks_on(module))
 
 

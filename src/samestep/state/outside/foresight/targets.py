@@ -43,18 +43,6 @@ class Targets:
                 return {x for each in ast.iter_child_nodes(node) for x in self.of(each)}
         return set()
 
-    def parts(self, node: ast.AST) -> list[tuple[Known, str]]:
-        """The variable or attribute that it names, and each part of what that holds."""
-        found = [(x, key) for x in self.of(node) if not x.was_held for key in x.marks]
-        if type(node) is ast.Attribute:
-            return found + [(each, node.attr) for each in self.of(node.value)]
-        if type(node) is not ast.Name:
-            return found
-        scope, name = self._source.place(node)
-        homes = [x for at, x in self._frames.items() if at is scope or type(at) is ast.Module]
-        homes += (x for x in self._by_kind[objects.Globals] if not scope and name in x.marks)
-        return found + [(x, name) for x in homes] + [(x, "(value)") for x in self.cells(name)]
-
     def cells(self, name: str) -> list[Known]:
         return [each for each in self._by_kind[objects.Cell] if each.path[-1] == name]
 

@@ -86,12 +86,6 @@ class Foresight:
         nodes = self._run_apart(self._loops, Runs.ALIKE, rank, size, any_call=True)
         return not all(map(_changes_no_data, nodes))
 
-    def parts(self, rank: int, size: int) -> set[tuple[Known, str]]:
-        """Those that the loop may write to on this rank, whatever the others do."""
-        nodes = self._run_apart(self._loops, Runs.APART, rank, size)
-        written = (x for node in nodes if (owner := self._changed_by(node)) for x in (node, owner))
-        return {part for node in written for part in self._targets.parts(node)}
-
     def tallies(self) -> set[str]:
         return tallies_in(self._source, self._targets, self._bodies)
 

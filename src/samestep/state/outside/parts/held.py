@@ -208,7 +208,7 @@ class Object(Named):
 
     def read(self, value: Stack, saved: Saved) -> Parts:
         found, caches = {}, []
-        for prefix, owner in self._owners(value).items():
+        for prefix, owner in self.owners(value).items():
             for name, item in _contents(owner).items():
                 if self._inner.get(f"{prefix}{name}.") != _identity(item):
                     found[prefix + name] = item
@@ -217,14 +217,14 @@ class Object(Named):
 
     def put(self, value: Stack, key: str, item: Any) -> None:
         name = key.rpartition(".")[2]
-        if (owner := self._owners(value).get(key.removesuffix(name))) is None:
+        if (owner := self.owners(value).get(key.removesuffix(name))) is None:
             raise Gone
         owner.__setstate__(item) if name == NATIVE else set_attribute(owner, name, item)
 
     def is_advanced_by(self, words: Collection[str]) -> bool:
         return self.name[-1] in words and advances(self._identity[0], ["__call__", *words])
 
-    def _owners(self, stack: Stack) -> dict[str, Any]:
+    def owners(self, stack: Stack) -> dict[str, Any]:
         todo = [] if (top := self.find(stack)) is ABSENT else [("", top)]
         for prefix, owner in todo:
             inner = ((f"{prefix}{name}.", x) for name, x in _members(owner))

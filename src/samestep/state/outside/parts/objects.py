@@ -135,14 +135,14 @@ class Instance(Kind):
         torch = imported_torch()
         if not (torch and is_a(value, torch.nn.Module)):
             set_attribute(value, key, item)
-        elif key.endswith(_BUFFER):
-            set_item(value._buffers, key := key.removesuffix(_BUFFER), item)
+        elif key.endswith(BUFFER):
+            set_item(value._buffers, key := key.removesuffix(BUFFER), item)
             value._non_persistent_buffers_set.add(key)
         elif key not in (*value._buffers, *value._parameters, *value._modules):
             set_attribute(value, key, item)
 
 
-_BUFFER = "(buffer)"
+BUFFER = "(buffer)"
 
 
 def _of_layer(layer: Any, attributes: dict[str, Any], saved: Saved) -> Parts:
@@ -154,10 +154,10 @@ def _of_layer(layer: Any, attributes: dict[str, Any], saved: Saved) -> Parts:
     parts = _less_saved(layer, found) if _saves_by_itself(type(layer)) else Parts(dict(found))
     _hide_librarys(layer, parts)
     for key in parts.values.keys() & attributes["_buffers"].keys():
-        parts.values[key + _BUFFER] = parts.values.pop(key)
-    parts.quiet = {*parts.quiet, *(key + _BUFFER for key in parts.quiet)}
-    parts.private = {*parts.private, *(key + _BUFFER for key in parts.private)}
-    parts.skipped = {*attributes, *(key + _BUFFER for key in attributes["_buffers"])}
+        parts.values[key + BUFFER] = parts.values.pop(key)
+    parts.quiet = {*parts.quiet, *(key + BUFFER for key in parts.quiet)}
+    parts.private = {*parts.private, *(key + BUFFER for key in parts.private)}
+    parts.skipped = {*attributes, *(key + BUFFER for key in attributes["_buffers"])}
     parts.passages = attributes["_modules"] | attributes["_parameters"]
     parts.passages |= {key: x for key, x in attributes["_buffers"].items() if key not in found}
     parts.values |= hooks_as_parts({"": layer})

@@ -16,6 +16,7 @@ from contextlib import suppress
 from functools import cache, lru_cache, partial
 from importlib import import_module
 from inspect import getattr_static
+from operator import attrgetter
 from traceback import walk_stack
 from types import CodeType, FrameType
 from typing import Any, NamedTuple
@@ -51,8 +52,7 @@ def _torch() -> Any:
 
 def _of_torch(getter: str, setter: str) -> tuple[str, Setting]:
     def call(name: str, *arguments: Any) -> Any:
-        module, _, function = f"torch.{name}".rpartition(".")
-        return getattr(import_module(module), function)(*arguments)
+        return attrgetter(name)(imported_torch() or _torch())(*arguments)
 
     return f"torch.{getter}()", Setting(partial(call, getter), partial(call, setter))
 
@@ -109,7 +109,7 @@ class Process(Frame):
     def read(self, value: Stack, saved: Saved) -> Parts:
         if self._first is None:
             self._begin(value, saved)
-        changed = self._changed(value)
+        changed = self.changed(value)
         if value.is_in_body or self.has_left:
             # Nothing shows whether a pass made a new change, or the code that is running now. But
             # grad mode is that code's own, as in an evaluation under `no_grad`.
@@ -154,9 +154,9 @@ class Process(Frame):
             if _is_same(first := _attribute(owner, name), _attribute(owner, name)):
                 self._first[key], self._owners[key] = first, id(owner)
 
-    def _changed(self, stack: Stack) -> dict[str, Any]:
+    def changed(self, stack: Stack, *, with_loggers: bool = True) -> dict[str, Any]:
         assert self._first is not None
-        now = _settings()
+        now = _settings(with_loggers=with_loggers)
         now |= {_ENVIRON + name: os.environ.get(name, ABSENT) for name in sorted(_own_variables())}
         for key, (owner, name) in _assigned(stack.frames) if self._owners else ():
             if self._owners.get(key) == id(owner):
@@ -164,8 +164,8 @@ class Process(Frame):
         # None can be restored, since the arrays that depend on them are restored first.
         of_jax = (k for k, x in _of_jax().items() if not _is_same(x, self._first.get(k, x)))
         now |= dict.fromkeys(of_jax, UNREADABLE)
-        first = {key: logging.NOTSET for key in now if key.startswith(_LOGGER)} | self._first
-        return {key: x for key, x in now.items() if not _is_same(x, first.get(key, ABSENT))}
+        unset = {key: logging.NOTSET if key.startswith(_LOGGER) else ABSENT for key in now}
+        return {k: x for k, x in now.items() if not _is_same(x, self._first.get(k, unset[k]))}
 
 
 def is_mode(key: str) -> bool:
@@ -183,19 +183,19 @@ def has_logger(name: str) -> bool:
 
 
 def _is_same(one: Any, other: Any) -> bool:
-    if type(one) is type(other) is tuple:
+    if one is not other and type(one) is type(other) is tuple:
         return len(one) == len(other) and all(map(_is_same, one, other))
-    node = plain_node(one)
+    node = NOT_PLAIN if one is other else plain_node(one)
     return one is other or (node is not NOT_PLAIN and repr(node) == repr(plain_node(other)))
 
 
-def _settings() -> dict[str, Any]:
+def _settings(*, with_loggers: bool = True) -> dict[str, Any]:
     found = {}
     for key, setting in (_SETTINGS | (_TORCH if imported_torch() else {})).items():
         # The folder may be gone, and torch has no one precision once its backends differ in it.
         with suppress(OSError, RuntimeError):
             found[key] = setting.get()
-    loggers = {"root": logging.root} | logging.root.manager.loggerDict
+    loggers = {"root": logging.root} | logging.root.manager.loggerDict if with_loggers else {}
     return found | {_LOGGER + k: x.level for k, x in loggers.items() if hasattr(x, "level")}
 
 
