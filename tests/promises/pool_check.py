@@ -126,8 +126,10 @@ def retried(history, spell):
     """The steps that a worker began twice, after its first pass: before that it proves itself.
 
     A follower may give that proof later, by one call for slot 0, until it has had slots of its own.
+    Until then it may also be late and covered, and so begin again with no part. One other worker,
+    the witness, may repeat slot 0 in the step in which a new worker first does.
     """
-    calls, proofs = collections.Counter(), set()
+    calls, proofs, witnesses, first_steps = collections.Counter(), set(), {}, set()
     for who, events in history.files.items():
         is_new, follows, worked_as = True, True, set()
         for event in events:
@@ -135,10 +137,17 @@ def retried(history, spell):
                 is_new, follows = False, follows and (event.step, event.rank) not in worked_as
             elif isinstance(event, Entered) and not is_new:
                 calls[who, event.step] += (who, event.step) in calls and within(event, spell)
-            elif isinstance(event, Began) and event.held:
-                worked_as.add((event.step, event.rank))
-                if follows and (event.rank, event.held) == (0, [0]):
+            elif isinstance(event, Began):
+                is_proof = (event.rank, event.held) == (0, [0])
+                is_covered = not (event.held or any(at == event.step for at, _ in worked_as))
+                worked_as.update([(event.step, event.rank)] * bool(event.held))
+                if follows and (is_proof or is_covered):
                     proofs.add((who, event.step))
+                if is_proof and is_new:
+                    first_steps.add(event.step)
+                elif is_proof and not follows and calls[who, event.step]:
+                    witnesses[event.step] = who
+    proofs.update((who, step) for step, who in witnesses.items() if step in first_steps)
     return sorted({call[1] for call, again in calls.items() if again > (call in proofs)})
 
 
