@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import os
+import resource
 import socket
 import weakref
 from collections import deque
@@ -139,3 +140,10 @@ def test_a_held_array_keeps_its_values_and_its_region_is_reused_afterwards(kept_
         assert all(x[0] == x[-1] == n and not x.flags.writeable for n, x in kept.items())
         assert len(os.listdir("/proc/self/fd")) <= descriptors + 5
     assert len(regions) == (kept_steps + 1 if kept_steps <= 2 else 30)
+
+
+def test_a_large_region_comes_with_its_pages_mapped():
+    size = 257 << 20
+    data, before = memory.allocate(size), resource.getrusage(resource.RUSAGE_THREAD).ru_minflt
+    data[::PAGE] = 1
+    assert resource.getrusage(resource.RUSAGE_THREAD).ru_minflt - before < size // PAGE // 100

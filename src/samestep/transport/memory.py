@@ -24,6 +24,7 @@ from samestep.core.reduce.combine import Bytes as Bytes
 from samestep.system import _forks
 from samestep.system.linux import memfd_create
 from samestep.system.memory_limit import memory_limit
+from samestep.system.parallel import in_threads
 from samestep.system.written_pages import Writes, can_tell_writes
 
 MIN_SHARED_BYTES = 8 << 10
@@ -34,8 +35,10 @@ _MREMAP_MAYMOVE_FIXED_DONTUNMAP = 1 | 2 | 4
 HUGE_PAGE_BYTES = 2 << 20  # One page table maps this much, and an aligned one moves whole.
 _MIN_HELD_BYTES = HUGE_PAGE_BYTES
 _MADV_REMOVE = 9
+MADV_POPULATE_WRITE = 23  # From Linux 5.14.
 _MADV_COLLAPSE = 25  # From Linux 6.1, even where shared memory has no huge pages by default.
 _FAILED = ctypes.c_void_p(-1).value
+_MIN_SIDE_BY_SIDE_BYTES, _STRETCH_BYTES, _MOST_THREADS = 256 << 20, 32 << 20, 8
 _IDLE_STEPS = 16
 _KEPT_STEPS = 2
 
@@ -133,6 +136,8 @@ class Region:
     @classmethod
     def create(cls, size: int, *, huge: bool = False) -> "Region":
         region = cls.unreserved(size)
+        if size >= _MIN_SIDE_BY_SIDE_BYTES and not huge:
+            region._populate()
         # Otherwise a lack of memory would crash the first write.
         region.reserve(0, region.size, huge=huge)
         return region
@@ -161,6 +166,19 @@ class Region:
         except OSError as error:
             size = stop - start
             raise MemoryError(f"cannot get {size} bytes of shared memory: {error}") from None
+
+    def _populate(self) -> None:
+        """Gets what pages it can, on all its cores. See journal/getting-state-back.md.
+
+        A virtual machine may take seconds for each GiB, and one call of `fallocate` uses one core.
+        """
+
+        def populate(at: int) -> None:
+            size = min(_STRETCH_BYTES, self.size - at)
+            _libc.madvise(self.addresses.start + at, size, MADV_POPULATE_WRITE)
+
+        threads = min(len(os.sched_getaffinity(0)), _MOST_THREADS)
+        in_threads(populate, range(0, self.size, _STRETCH_BYTES), threads)
 
     def fileno(self) -> int:
         return self._descriptor

@@ -12,9 +12,13 @@ import numpy as np
 
 from samestep.core.reduce.tree import cut
 from samestep.system.written_pages import Writes
-from samestep.transport.memory import HUGE_PAGE_BYTES, Region, huge_pages_work, map_privately
-
-_MADV_POPULATE_WRITE = 23  # From Linux 5.14.
+from samestep.transport.memory import (
+    HUGE_PAGE_BYTES,
+    MADV_POPULATE_WRITE,
+    Region,
+    huge_pages_work,
+    map_privately,
+)
 
 
 class MachineMemory:
@@ -54,7 +58,7 @@ class MachineMemory:
 
         Writing each byte back would do that too, but could undo another thread's write.
         """
-        self.private.madvise(_MADV_POPULATE_WRITE, span.start, len(span))
+        self.private.madvise(MADV_POPULATE_WRITE, span.start, len(span))
 
     def follow(self, span: range) -> None:
         """Makes these pages show what is shared now. If they are locked, they count as written."""
