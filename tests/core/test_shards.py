@@ -104,6 +104,14 @@ def test_every_piece_has_its_copies_and_the_load_is_even(seed):
         pool = draw.sample(pool, draw.randint(1, len(pool))) + machines(draw.randint(0, 6), zones)
 
 
+def test_machines_that_go_back_to_a_checkpoint_sit_in_circles_again():
+    old = machines(29)
+    before, pool = (place(dict(enumerate(old)), 3, LENGTHS), old), old[::2]
+    placement = place(dict(enumerate(pool)), 3, LENGTHS, before, {old[0]: ()})
+    assert len(set(map(frozenset, holders(placement)))) == 5
+    assert max(map(weight, stock_of(placement, pool).values())) < 1.02 * sum(LENGTHS) / 5
+
+
 @pytest.mark.parametrize("size", range(22, 28))
 @pytest.mark.parametrize(
     ("gone", "come", "most"), [(1, 1, 1), (0, 8, 1.2), (12, 0, 1.2), (1, 0, 1.1), (0, 1, 1.1)]

@@ -39,12 +39,13 @@ def place(
     """Places pieces of these lengths on `machines`, which are given by their places.
 
     `before` is the last placement, and the machines at its places. `stock` has each machine's
-    pieces now.
+    pieces now. If none has any, as after the loss of a piece, there is nothing to mend.
     """
     zones = {place: machine.zone for place, machine in machines.items()}
     places = {machine: place for place, machine in machines.items()}
     was = {at: places[x] for at, x in enumerate(before[1] if before else ()) if x in places}
-    if before is None or not (before[0].copysets and was):
+    is_empty = stock is not None and not any(stock.values())
+    if before is None or is_empty or not (before[0].copysets and was):
         sets = _in_circles(zones, copies, lengths)
     else:
         sets = [frozenset(was[at] for at in each if at in was) for each in holders(before[0])]
