@@ -1,0 +1,55 @@
+# Getting a sharded job's state back
+
+**The problem.** In [the large target's bad hour](large-target.md), machines that came back with empty disks took 130 s to start and read the checkpoint, though the program starts in 25.
+And the launch of 32 real machines took 142 s to its first commit, where a step took about 60.
+
+Stand-in times are the target's seconds, from single runs on four cores of a busy host: 8 machines, 25 million parameters, `--clock 4`, and SeaweedFS behind a link of one and a half machines'.
+
+## The weights first
+
+Every holder read its own pieces, eight at a time, beside a window of 32 MiB for the weights. So the pieces took most of a slow store, and no slot could begin.
+
+| Seconds from the view, when half of the machines are lost | Before | After |
+| --- | --- | --- |
+| The workers have called `join` | 2 | 2 to 3 |
+| The weights are there, and slots begin | 64 to 71 | **20 to 23** |
+| The pieces are there | 112 to 150 | 107 to 128 |
+| The replayed step's votes | 158 | 115 to 128 |
+
+After the loss of all eight, the weights had come 104 to 119 s after the view, and later than the pieces.
+The second column has two changes, whose times we did not part:
+
+- **A machine reads no piece until it has the weights.** The pieces then come beside the first step, which needs them only at its end.
+- **A piece that no member has comes in once,** to its owner, which passes it on. With three copies the store gives 21 GiB, for 57. The price is that each machine also sends two thirds of its share.
+  A holder in another zone still reads for itself. The same rule [saves a leaver's last copies](bugs/short-notice-lost-a-piece.md).
+
+**Wrong guesses.** We meant to read the weights in shares, and to read them while the program starts. Both were already so.
+
+## Fresh pages
+
+The samples of the real launch showed where its first minute went. The program took 25 to 33 s. Rank 0 then spent 9 s in the kernel on the pages of its snapshot, and after that each other agent spent 11 s on the pages of its copy.
+Both were one `fallocate`, on one of four cores, and no block could travel meanwhile. Each resume and each newcomer pays the second too.
+
+A region of 256 MiB or more now gets its pages on all cores, with `MADV_POPULATE_WRITE`. That also maps them, so the first write takes no fault.
+
+| A GiB on four cores of this host, twice in turn, s | Its pages | And one write to all of it |
+| --- | --- | --- |
+| `fallocate` | 0.80; 0.79 | 1.55; 1.56 |
+| Four threads | 0.42; 0.41 | **0.50; 0.48** |
+
+Pages cost the real machines four times as much as this host, and the change has not been timed there.
+
+## How often a piece is lost
+
+`experiments/bad_hour_placement.py` walks [the placement](placement.md) through ten bad hours, of seeds 100 to 109, and tries each great loss on 200 draws of machines. There are three copies.
+
+| The fullest may hold; copysets allowed a machine | Copysets a machine | Six go | Half go unwarned | Moved, over the least | The fullest holds |
+| --- | --- | --- | --- | --- | --- |
+| **1.2; 0.9**, as it is | 0.73 | 12% | 94% | 1.04 | 1.15 |
+| 1.2; 0.6 | 0.65 | 9% | 92% | 1.11 | 1.16 |
+| 1.2; 0.4 | 0.63 | 11% | 89% | 1.17 | 1.16 |
+| 1.1; 0.9 | 0.88 | 14% | 95% | 1.16 | 1.08 |
+| 1.34; 0.5 | 0.56 | 9% | 89% | 1.13 | 1.25 |
+
+No setting makes it rare, and the best gain about three points, which is within the noise of ten seeds. By arithmetic even perfect circles would lose a piece in two of three halvings. So the mending stays as it was, and the loss had to become cheaper.
+Machines that go back to a checkpoint now sit in circles again, since they have nothing to keep. That gives them even loads just when they are fewest.
