@@ -60,6 +60,19 @@ def test_a_worker_frozen_inside_the_library_is_replaced(make, fault_free):
 
 
 @slow
+@pytest.mark.parametrize("point", ["computing", "committed"])
+def test_a_worker_that_a_signal_has_stopped_gets_a_time_out_and_no_deadline(
+    make, fault_free, point
+):
+    job = make(machines=2, workers=2, deadline=600, machine_timeout=3)
+    trap = job.hold(point, 5, 3)
+    job.pause(trap.pid)
+    job.recovers_from("ranks 3 were paused for 3 s")
+    assert job.result() == fault_free(job)
+    assert len(job.passed("computing", 5, 0)) == 1
+
+
+@slow
 def test_a_frozen_donor_is_replaced(make, fault_free):
     job = make(machines=2, workers=2, deadline=0.5)
     first, donor = job.hold("computing", 5, 2), job.trap("donating", 5, 3)

@@ -356,6 +356,7 @@ class Activity(Record, frozen=True):
     evaluating: tuple[int, ...] = ()  # Ranks that compute parts of an evaluation.
     exempt: tuple[int, ...] = ()  # Ranks that are in `job.unhurried()`, or whose pass has failed.
     worked_s: float = 0.0  # How far into `quiet_s` a rank went on computing, reading or writing.
+    paused: tuple[int, ...] = ()  # Busy ranks that a signal has stopped for a machine time-out.
 
 
 class LoopProgress(Record, frozen=True):

@@ -39,6 +39,7 @@ class Heartbeats:
         self.failure: ExitOrder | None = None  # Why the job cannot go on.
         self._misfit: Misfit | None = None
         self.followed = False
+        self.paused: tuple[int, ...] = ()  # See `Activity`.
         self.commits = 0  # Those that this machine has voted for.
         self.enlisted = False  # Whether this agent has seen the job commit a step.
         self.uncopied: tuple[Copy, str] | None = None
@@ -252,6 +253,7 @@ class Heartbeats:
             quiet_s=silent_s,
             evaluating=tuple(each.rank for each in workers if each.evaluating and not each.exempt),
             exempt=tuple(worker.rank for worker in workers if worker.exempt),
+            paused=self.paused,
             worked_s=max(self._worked_at - (now - silent_s), 0.0),
         )
 

@@ -50,6 +50,7 @@ class WorkerRouter:
         self._heartbeats, self._steps, self._first_states = heartbeats, steps, first_states
         self._failed: dict[Worker, Wait] = {}
         self._paused_at: dict[Worker, float] = {}
+        self._paused_ticks: dict[Worker, tuple[float, float]] = {}  # For how long, and as of when.
         self._blocked_handlers = 0
         # Steps go on while a newcomer follows, so no two of its deaths need be at one step.
         self._early_deaths: Counter[bool] = Counter()
@@ -58,6 +59,7 @@ class WorkerRouter:
         """Limits the waits to which none of the leader's deadlines applies."""
         self._end_blocked_handlers()
         self._replace_paused()
+        self._report_paused()
         self._end_vain_waits()
 
     def _end_vain_waits(self) -> None:
@@ -77,6 +79,20 @@ class WorkerRouter:
             if worker in self._local_workers.all:
                 self._local_workers.rewind |= worker.in_pass  # No other rank does this work.
                 self._died(worker, f"was paused for {allowed_s:g} s", killed=True)
+
+    def _report_paused(self) -> None:
+        """Time in which the agent was paused too does not count. Nor does a throttled worker's."""
+        context, before, self._paused_ticks = self._context, self._paused_ticks, {}
+        now, policy, processes = context.port.now(), context.policy, context.port.workers
+        for worker in self._local_workers.present:
+            is_suspect = worker in before or now - context.progress_at > policy.heartbeat_s
+            if worker.busy and is_suspect and processes.is_paused(worker.local_rank):
+                paused_s, at = before.get(worker, (0.0, now))
+                self._paused_ticks[worker] = paused_s + min(now - at, policy.heartbeat_s), now
+        long = (x for x, (each, _) in self._paused_ticks.items() if each > policy.machine_timeout_s)
+        self._heartbeats.paused = tuple(
+            x.rank for x in long if not processes.is_at_work(x.local_rank)
+        )
 
     def _end_blocked_handlers(self) -> None:
         """A worker whose pass has failed counts as crashed if its handlers do not let it exit."""

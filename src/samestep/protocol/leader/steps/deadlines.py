@@ -4,6 +4,8 @@ A rank that is blocked in samestep is waiting for others, so it is never blamed,
 not count against it later. Nor is an attempt given up while any machine receives bytes. Each miss
 doubles the deadline, so a rank that is merely slow always gets its time in the end.
 
+A rank that a signal has stopped is not slow, so it gets only what a paused machine would.
+
 A sharded step frees what it has sent, so a retry would only make a slow rank begin again. There a
 rank is late only once nothing has moved on its own machine for a deadline.
 
@@ -150,6 +152,12 @@ class Deadlines:
         self.waiting_for = (
             f"ranks {spell(busy)}, for {counted_s:.0f} s" if busy and counted_s > 1 else ""
         )
+
+        paused = tuple(x for each in heartbeats for x in each.activity.paused if x in busy)
+        trusted = sum(each.trust.count(Trust.TRUSTED) for each in heartbeats)
+        if paused and counted_s > policy.heartbeat_s and trusted > len(paused):
+            reason = f"ranks {spell(paused)} were paused for {policy.machine_timeout_s:g} s"
+            return MissedDeadline(reason, paused)
 
         def allowed_s(heartbeat: Heartbeat) -> float:
             return _allowed_s(heartbeat, deadline_s, cold=cold)
