@@ -227,6 +227,17 @@ def test_the_output_may_be_an_input(length):
         assert digest == checksum(expected)
 
 
+@pytest.mark.parametrize("length", [1024, 300_001])
+@pytest.mark.parametrize("target", [0, 1, 2])
+def test_a_rounded_pair_has_the_references_bits_wherever_it_goes(length, target):
+    inputs = awkward(np.random.default_rng(5), "bfloat16", 2, length)
+    expected = reference(inputs, "sum")
+    arrays = [misaligned(each, by) for by, each in enumerate([*inputs, inputs[0]], 1)]
+    digest = fold(arrays[target], arrays[:2], program(2), "sum", leaves=1, offset=24)
+    assert arrays[target].tobytes() == expected.tobytes()
+    assert digest == reference_checksum(expected.tobytes(), 24)
+
+
 @contextmanager
 def flushing_to_zero_and_rounding_up():
     libm = ctypes.CDLL(ctypes.util.find_library("m"))

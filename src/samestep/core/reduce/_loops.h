@@ -260,6 +260,28 @@ INLINE void add_subtree(char *out, const char **inputs, size_t start, size_t wid
     else add_lines(out, inputs, start, 2, BF16);
 }
 
+/* ---- The step of `round_sums`: two bfloat16 inputs, whose sum is rounded at once ---- */
+
+INLINE bool is_rounded_pair(const struct fold *job) {
+    return job->count == 2 && job->op == SUM && job->result == BF16 && job->types[0] == BF16 &&
+           job->types[1] == BF16;
+}
+
+/* One full block. A word has two values, which need no shuffle to be widened where they lie. */
+INLINE void add_rounded(char *out, const char *lower, const char *upper) {
+    for (size_t line = 0; line < 2 * BLOCK; line += LINE) {
+        read_ahead(lower + line), read_ahead(upper + line);
+#pragma GCC ivdep /* `out` may be an input, but overlaps none in part. */
+#pragma GCC unroll 1
+        for (size_t i = 0; i < LINE / 4; i++) {
+            uint32_t a = ((const u32 *)(lower + line))[i], b = ((const u32 *)(upper + line))[i];
+            uint32_t low = bits32(canonical32(from_bfloat16(a) + from_bfloat16(b)));
+            uint32_t high = bits32(canonical32(from_bfloat16(a >> 16) + from_bfloat16(b >> 16)));
+            ((u32 *)(out + line))[i] = round_off(low, 16) | round_off(high, 16) << 16;
+        }
+    }
+}
+
 /* ---- Whole vectors ---- */
 
 /* Writes around the cache, which saves reading `out` first. Call `end_streaming` afterwards. */
@@ -290,8 +312,18 @@ INLINE uint64_t fold(const struct fold *job) {
     char *quotient = scratch[MAX_DEPTH], *finished = scratch[MAX_DEPTH + 1];
     const char *stack[MAX_DEPTH] = {0};
     uint64_t sum = 0;
+    size_t start = 0;
 
-    for (size_t start = 0; start < job->length; start += BLOCK) {
+    /* An input's lines are in the cache already, so writing around that would only cost. */
+    bool is_pair = is_rounded_pair(job);
+    bool streams = is_pair && job->stream && job->out != job->inputs[0] && job->out != job->inputs[1];
+    for (; is_pair && start + BLOCK <= job->length; start += BLOCK) {
+        char *block = streams ? finished : job->out + 2 * start;
+        add_rounded(block, job->inputs[0] + 2 * start, job->inputs[1] + 2 * start);
+        sum += checksum(block, 2 * BLOCK, job->offset + 2 * start);
+        if (streams) stream(job->out + 2 * start, block, 2 * BLOCK);
+    }
+    for (; start < job->length; start += BLOCK) {
         size_t n = job->length - start < BLOCK ? job->length - start : BLOCK, depth = 0;
         for (size_t next = 0; next < job->count;) {
             size_t width = n == BLOCK ? subtree_width(job, next) : 1;
