@@ -126,11 +126,13 @@ static struct chunk *take(struct task *task, struct buffer *buffer) {
     return claim(chunk) ? chunk : NULL;
 }
 
+static bool is_for(const struct task *task, const struct header *header) {
+    return task->key == header->key && task->view == header->view && task->step == header->step;
+}
+
 static struct task *task_for(const struct engine *engine, const struct header *header) {
     struct task *task = engine->tasks;
-    while (task && (task->key != header->key || task->view != header->view ||
-                    task->step != header->step))
-        task = task->next;
+    while (task && !is_for(task, header)) task = task->next;
     return task;
 }
 

@@ -165,7 +165,7 @@ static size_t begin_task(struct engine *engine, struct task *task) {
     for (size_t i = 0; i < task->chunk_count; i++)
         if (claim(&task->chunks[i])) queue(engine, &task->chunks[i]), queued++;
     for (struct buffer **at = &engine->early, *buffer; (buffer = *at);) {
-        if (task_for(engine, &buffer->header) != task) {
+        if (!is_for(task, &buffer->header)) {
             at = &buffer->next;
             continue;
         }

@@ -72,7 +72,9 @@ class Router:
     def routes(self, elements: range, itemsize: int, salt: int, shares: bytes) -> list[Route]:
         """A route for each chunk of these elements. `salt` spreads small vectors' owners."""
         machines, size = len(self._spans), len(elements) * itemsize
-        count = min(max(size // MIN_SLICE_BYTES, 1), machines)
+        # A root sends to all of a lone team itself, so slices would only make more chunks.
+        is_star = self._root is not None and len(self._smallest) == 1
+        count = 1 if is_star else min(max(size // MIN_SLICE_BYTES, 1), machines)
         local_bytes = max(LOCAL_CHUNK_BYTES, size // _MOST_LOCAL_CHUNKS)
         waves = max(1, -(-size // (count * (local_bytes if machines == 1 else CHUNK_BYTES))))
         # Each team's slices end elsewhere and so add chunks, which a coarser measure keeps few.
@@ -84,7 +86,7 @@ class Router:
                 subtrees = tuple(max(len(self._subtrees_of((x,))), 1) for x in team.members)
                 weights = [a * b for a, b in zip(weights, _level_slices(subtrees), strict=True)]
             self._starts[team.members[0]] = _slice_starts(weights, cells)
-        if self.gives_all_a_slice(size):
+        if self.gives_all_a_slice(size) and not is_star:
             firsts = self._chunk_starts(cells, count)
             lengths = [stop - start for start, stop in pairwise([*firsts, cells])]
         else:
