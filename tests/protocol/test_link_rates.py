@@ -5,8 +5,8 @@ import pytest
 from samestep.protocol.leader.steps.pace.rates import Rates
 
 
-def learn(rates, *pairs, spared=()):
-    rates.learn(dict(enumerate(pairs)), spared)
+def learn(rates, *pairs, spared=(), busy=()):
+    rates.learn(dict(enumerate(pairs)), spared, busy)
     return rates.slow
 
 
@@ -37,8 +37,26 @@ def test_owning_little_does_not_keep_a_link_slow():
     assert learn(rates, *usual, (100, 5), spared=[3]) == {}
 
 
+def test_a_link_that_receives_slowly_must_show_that_it_sends_well():
+    """From a real first step, in which the slow machine's flows took turns. It sends at 9."""
+    for later, senders in (9, {3: pytest.approx(0.32)}), (25, {}):
+        rates, usual = Rates(), [(40, 25)] * 3
+        learn(rates, *usual, (81.5, 8))
+        assert rates.slow_senders == {3: pytest.approx(0.32)}
+        learn(rates, *usual, (later, 8), spared=[3])
+        assert rates.slow_senders == senders
+        assert 3 in rates.slow
+
+
+def test_a_link_that_carries_much_else_can_only_show_that_it_is_well():
+    rates, usual = Rates(), [(100, 100)] * 3
+    assert learn(rates, *usual, (30, 30), (30, 30), busy=[3]) == {4: 0.3}
+    assert learn(rates, *usual, (30, 30), (100, 100), busy=[3, 4]) == {}
+
+
 def test_a_link_that_is_slow_both_ways_sends_at_the_lower_rate():
     """From a real first step too. At 12.6 it seemed to lose nothing by keeping its slots."""
     rates = Rates()
-    learn(rates, *[(40, 26)] * 7, (40, 8), (12.6, 8.27))
+    for _ in range(2):
+        learn(rates, *[(40, 26)] * 7, (40, 8), (12.6, 8.27))
     assert rates.slow_senders == {8: pytest.approx(8.27 / 26)}

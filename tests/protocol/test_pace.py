@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from samestep.core.entries import Machine, Pacing, StateSource, View
 from samestep.protocol.leader.steps.pace import Pace
@@ -82,6 +83,18 @@ def test_a_machine_is_relieved_after_two_slow_steps_and_taken_back_as_soon(machi
     usual_s = np.median(fleet.play(well, 10))
     assert max(fleet.play(slow, 10)[2:]) < 1.25 * usual_s * machines / (machines - 0.75)
     assert max(fleet.play(well, 10)[2:]) < 1.15 * usual_s
+
+
+def test_a_slow_machine_is_found_although_another_is_replaced_before_every_step():
+    fleet, took = Fleet(8, workers=2, slots=256, balance=True, noise=0.02), []
+    for number in range(10, 18):
+        first, *others = fleet.view.machines
+        machines, live = (replace(first, id=number), *others), StateSource.LIVE
+        fleet.view = replace(fleet.view, machines=machines, source=live, planned=True)
+        fleet.pace.enter_view(fleet.view)
+        took += fleet.play([3] + [1] * 6 + [4], 1)  # A newcomer's first step is a cold one.
+    assert took[0] > 60 and min(fleet.pace.counts) == fleet.pace.counts[7] < 12
+    assert fleet.pace.counts[0] >= 32
 
 
 def test_one_slow_step_moves_nothing():

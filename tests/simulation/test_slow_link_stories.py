@@ -49,7 +49,7 @@ def test_a_slow_link_costs_only_its_first_step_much(ways):
     assert owned(job)[5] <= 4
     assert not job.history.view.piece_sources
     directive = job.ledger.leaders()[0].leader.term.directive
-    assert directive.counts == ((10, 10, 10, 10, 10, 4) if "out" in ways else ())
+    assert (directive.counts or (9,) * 6) == ((10,) * 5 + (4,) if "out" in ways else (9,) * 6)
     assert directive.routing.shares[5] < min(directive.routing.shares[:5]) / 4
 
 

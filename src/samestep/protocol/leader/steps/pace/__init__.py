@@ -17,7 +17,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from samestep.core.entries import Machine, Pacing, View
+from samestep.core.entries import Machine, Pacing, StateSource, View
 from samestep.core.reduce import tree
 from samestep.protocol.layout import ranks_by_place
 from samestep.protocol.leader.steps.pace.counts import Counts, Forecast, rounds, with_parts
@@ -25,7 +25,7 @@ from samestep.protocol.leader.steps.pace.links import Links
 from samestep.protocol.leader.steps.pace.speeds import Floats, Speeds
 from samestep.protocol.shared_slots import even_counts
 
-_SKIPPED_STEPS = 1  # A view begins with restores, proofs and cold caches.
+_SKIPPED_STEPS = 1  # After a fault a view begins with restores, proofs and cold caches.
 _SAMPLE_S = 0.02  # Of steps that are shorter, only some are looked at.
 # The time between two forecasts doubles while they change nothing, unless a machine's speed jumps.
 _FIRST_PAUSE_S, _LONGEST_PAUSE_S = 1.0, 8.0
@@ -79,6 +79,7 @@ class Pace:
         self._sampled_at = self._decided_at = -np.inf
         self._pause_s = _FIRST_PAUSE_S
         self._to_skip = 0
+        self._cold: list[int] = []  # The places whose first step says nothing, in a planned view.
         # While new counts are being tried, the old counts and the time that a step took with them.
         self._before: tuple[tuple[int, ...], float] | None = None
         self._rest, self._next_rest = 0, _FIRST_REST
@@ -92,6 +93,11 @@ class Pace:
     def enter_view(self, view: View | None) -> None:
         self._view, self._to_skip, self._before = view, _SKIPPED_STEPS, None
         self.links.enter_view(view.machines if view else ())
+        # Under churn most steps are the first of their view.
+        if view and view.planned and view.source is StateSource.LIVE and self._machines:
+            settled = {each.id for each in self._machines} - {*view.needy, *view.behind}
+            self._to_skip = 0
+            self._cold = [at for at, each in enumerate(view.machines) if each.id not in settled]
         if view is None or view.machines == self._machines:
             return
         if self._machines:
@@ -100,7 +106,8 @@ class Pace:
         if self.known.workers != tuple(machine.workers for machine in view.machines):
             self.counts, self._is_fitted = (), False
         self._machines, agents = view.machines, [machine.id for machine in view.machines]
-        self._speeds = Speeds(agents, self.known.slowness, self.known.noise)
+        old, self._speeds = self._speeds, Speeds(agents, self.known.slowness, self.known.noise)
+        self._speeds.inherit(old)
         self._recent.clear()
         self._proven.clear()
         self.slow, self._worth_swapping, self._age, self._rest = {}, [], 0, 0
@@ -145,11 +152,12 @@ class Pace:
         sides: Sequence[Sequence[int]] = (),
     ) -> None:
         """Call only between steps, since all machines must use the same counts in an attempt."""
-        view, self._to_skip = self._view, self._to_skip - 1
+        view, self._to_skip, cold, self._cold = self._view, self._to_skip - 1, self._cold, []
         if view is None or not 1 < len(view.machines) == len(busy_s):
             return
         is_cold, links = self._to_skip >= 0, self.links
         if links.has_news:  # A slow link costs too much to wait for.
+            links.has_news = False
             self._decided_at, self._before, self._rest = -np.inf, None, 0
         elif is_cold or now < self._sampled_at + _SAMPLE_S:
             return
@@ -160,6 +168,8 @@ class Pace:
         counts = np.array(self.counts) if balance and self.counts else even
         busy = np.maximum([busy_s[place] for place in range(len(busy_s))], 1e-6)
         round_s = busy / np.where(counts, rounds(counts, view.machines), np.nan)
+        if np.isfinite(np.delete(round_s, cold)).any():
+            round_s[cold] = np.nan
         self._recent.append(_Step(step_s, exchange_s, round_s))
         self._age += 1
         if not is_cold and self._speeds.learn(round_s):

@@ -5,7 +5,9 @@ pieces go to their other holders, and no state moves. No result depends on it. S
 journal/slow-links.md.
 """
 
+from collections import Counter
 from collections.abc import Mapping, Sequence
+from math import inf
 
 import numpy as np
 from msgspec.structs import replace
@@ -14,7 +16,7 @@ from samestep.core.entries import Machine, Placement, View
 from samestep.core.messages.agents import Directive
 from samestep.core.reduce.teams import Routing
 from samestep.core.shards.budget import Sizes
-from samestep.core.shards.placement import holders
+from samestep.core.shards.placement import holders, holders_of
 from samestep.protocol.history import History
 from samestep.protocol.layout import contributors, placement_of
 from samestep.protocol.leader.recovery import shards
@@ -27,6 +29,7 @@ _LEAST_GAIN = 0.03  # The fraction of a step that other owners must be forecast 
 # double with each change. A step's whole time would not do, since the first includes the start.
 _PATIENCE, _LEAST_PATIENCE_S = 0.15, 2.0
 _CALM_STEPS = 16  # After so many with nothing to gain, the patience halves.
+_ASIDE = 0.5  # A link that has carried so much of a subtree besides still shows its rate.
 _EQUAL_SHARE = 64  # In `Routing.shares`.
 
 
@@ -35,7 +38,7 @@ class Links:
         self.speeds: dict[int, float] = {}  # By agent id, the slow ones that views are to spare.
         self.moves_owners = False  # Whether they have changed enough for a view of their own.
         self.sending: Sending | None = None  # With `balance`, once the links are known.
-        self.has_news = False  # Whether the last step changed which machines send slowly.
+        self.has_news = False  # Whether other machines send slowly now. `Pace` takes the news.
         self._rates = Rates()
         self._node = 0  # The bytes of one subtree.
         self._width, self._busy_s = 1 << 30, 0.0
@@ -59,16 +62,17 @@ class Links:
         self, history: History, view: View, directive: Directive, tally: Tally, step_s: float
     ) -> None:
         """Call when the step has passed."""
-        self.has_news, sharding = False, history.sharding
-        if sharding is None or not tally.rates:
+        if (sharding := history.sharding) is None or not tally.rates:
             return
-        if directive.step == view.start > 0 and (view.needy or view.piece_sources):
-            return  # State and pieces were filling some links.
+        self._node, self._busy_s = Sizes.of(sharding).node, max(tally.busy_s.values())
+        busy = self._laden(history, view) if directive.step == view.start > 0 else ()
         was_slow, at_work = {*self._rates.slow_senders}, contributors(view, directive.following)
         rates = {at_work[place].id: pair for place, pair in tally.rates.items()}
-        self._rates.learn({x.id: rates.get(x.id, (0.0, 0.0)) for x in view.machines}, self.speeds)
-        self.has_news = was_slow != self._rates.slow_senders.keys()
-        self._node, self._busy_s = Sizes.of(sharding).node, max(tally.busy_s.values())
+        measured = {each.id: rates.get(each.id, (0.0, 0.0)) for each in view.machines}
+        self._rates.learn(measured, self.speeds, busy)
+        if not self._rates.usual:
+            return
+        self.has_news |= was_slow != self._rates.slow_senders.keys()
         if budget := shards.budget(history, view, directive.step + 1, history.slots):
             self._width, self.sending = budget.width, self._sending(view.machines, budget.width)
         self._review_owners(history, view, step_s)
@@ -85,6 +89,24 @@ class Links:
             if speed := self.speeds.get(machine.id):
                 shares[place] = min(shares[place], max(round(_EQUAL_SHARE * speed**2), 1))
         return replace(routing, shares=bytes(shares))
+
+    def _laden(self, history: History, view: View) -> set[int]:
+        """The agents whose links state and pieces have filled, in the view's first step."""
+        assert history.sharding is not None
+        lengths, machines = history.sharding.lengths, contributors(view, view.behind)
+        moved = Counter[int]()  # Elements. Any source may have been the one to give a piece.
+        if view.shards:
+            had = {each.machine: {*each.pieces} for each in view.shards.stock}
+            for piece in set[int]().union(*had.values()):
+                now = {machines[place] for place in holders_of(view.shards.placement, piece)}
+                sources = {machine for machine, pieces in had.items() if piece in pieces}
+                for machine in (now | sources) if now - sources else ():
+                    moved[machine.id] += lengths[piece]
+        each_bytes = (history.footprint.state if history.footprint else inf) / sum(lengths)
+        laden = {agent for agent, size in moved.items() if size * each_bytes > _ASIDE * self._node}
+        if _ASIDE * len(view.donors) < len(view.needy):
+            laden |= {each.id for each in view.donors}
+        return laden | {*view.needy}
 
     def _sending(self, machines: Sequence[Machine], width: int) -> Sending:
         speeds = np.array([self._rates.slow_senders.get(each.id, 1.0) for each in machines])

@@ -1,11 +1,13 @@
 """Which links are slow, from rates that vary by chance and may be too high. See `LinkMeter`.
 
 A link is as fast as the better of its last two steps. So one that is new is judged after one step,
-one that turns slow after two, and one that turns well after one.
+one that turns slow after two, and one that turns well after one. The rate out errs most, so a link
+that receives slowly must show that it sends well.
 """
 
 from collections import deque
 from collections.abc import Container, Mapping
+from math import inf
 from statistics import median
 
 # A link turns slow below the first part of the usual rate, and counts as usual above the second.
@@ -30,6 +32,11 @@ class _Way:
             self._last[agent].append(measured[agent])
         self.rates = {agent: max(last) for agent, last in self._last.items() if last}
 
+    def latest(self, agent: int) -> float | None:
+        """Unless that is its first, when the machines may have begun one after another."""
+        last = self._last.get(agent, deque())
+        return last[-1] if len(last) > 1 else None
+
     def forget(self, agent: int) -> None:
         self._last.pop(agent, None)
         self.rates.pop(agent, None)
@@ -44,15 +51,26 @@ class Rates:
         self.usual = 0.0  # In bytes a second, once it is known.
         self._out, self._in = _Way(), _Way()
 
-    def learn(self, measured: Mapping[int, tuple[float, float]], spared: Container[int]) -> None:
+    def learn(
+        self,
+        measured: Mapping[int, tuple[float, float]],
+        spared: Container[int],
+        busy: Container[int] = (),
+    ) -> None:
         """Takes each member's rates out and in, by its id. They are 0 if it has none.
 
         The `spared` own so little that their rate in is mostly their senders' queues. So it can
-        only show that they are well, and so can their rate out.
+        only show that they are well, and so can their rate out. The `busy` have carried much else,
+        so neither of their rates can show that they are slow.
         """
-        ways, well, senders = (self._out, self._in), _WELL * self.usual, self._out.slow
-        self._out.learn({agent: out for agent, (out, _) in measured.items()})
-        self._in.learn({x: y * (y >= well or x not in spared) for x, (_, y) in measured.items()})
+        ways, well, senders = (self._out, self._in), _WELL * self.usual or inf, self._out.slow
+
+        def shown(rate: float, *, is_sure: bool) -> float:
+            return rate if is_sure or rate >= well else 0.0
+
+        pairs = measured.items()
+        self._out.learn({x: shown(y, is_sure=x not in busy) for x, (y, _) in pairs})
+        self._in.learn({x: shown(y, is_sure=not (x in busy or x in spared)) for x, (_, y) in pairs})
         # What one machine sends another receives, so the higher median is only further off.
         self.usual = min((median(x.rates.values()) for x in ways if x.rates), default=self.usual)
         self._out.judge(self.usual)
@@ -63,7 +81,9 @@ class Rates:
     @property
     def slow_senders(self) -> dict[int, float]:
         """By agent id, each one's part of the usual rate. If both its rates are slow, the lower."""
-        return {x: min(part, self._in.slow.get(x, 1)) for x, part in self._out.slow.items()}
+        doubted = (x for x in self._in.slow if (self._out.latest(x) or 0) < _SLOW * self.usual)
+        ways = self._out.slow, self._in.slow
+        return {x: min(way.get(x, 1) for way in ways) for x in (*self._out.slow, *doubted)}
 
     @property
     def slow(self) -> dict[int, float]:

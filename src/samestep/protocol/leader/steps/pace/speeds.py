@@ -25,14 +25,25 @@ class Speeds:
     """The arrays are by place, and hold logarithms. `known` has slownesses by agent id."""
 
     def __init__(self, agents: Sequence[int], known: Mapping[int, float], noise: float) -> None:
-        self.noise = (
-            noise  # The deviation of one machine's time between steps. 0 until it is known.
-        )
+        self.noise = noise  # The deviation of a machine's time between steps. 0 until it is known.
+        self._agents = agents
         self._means = np.log([known.get(agent, 1.0) for agent in agents])
         self._steps = np.array([_MOST_STEPS / 2 * (agent in known) for agent in agents])
         self._last = np.full(len(agents), np.nan)  # The last step's, less what all machines shared.
         self._odd = np.zeros(len(agents))  # How far it was off the mean, if that was odd.
         self._idle = np.zeros(len(agents))
+
+    def inherit(self, old: "Speeds") -> None:
+        """Goes on where that one was with the agents that both have."""
+        places = {agent: place for place, agent in enumerate(old._agents)}
+        here = [place for place, agent in enumerate(self._agents) if agent in places]
+        there = [places[self._agents[place]] for place in here]
+        for new, known in zip(self._arrays, old._arrays, strict=True):
+            new[here] = known[there]
+
+    @property
+    def _arrays(self) -> tuple[Floats, ...]:
+        return self._means, self._steps, self._last, self._odd, self._idle
 
     def learn(self, round_s: Floats) -> bool:
         """Takes each machine's time for one round, or NaN. Returns whether a speed has jumped."""
