@@ -127,7 +127,9 @@ class StandIn:
         least = args.machines - sum(kind == "lose" for _, kind in args.events)
         command = [self._samestep, "agent", *self._shared, f"--dir={home}", "--no-self-test"]
         command += [f"--pool={least}-{args.machines}", f"--machine-timeout={args.timeout}"]
-        command += [f"--checkpoint-every={args.checkpoint_every / args.clock}", JOB, *args.work]
+        if args.checkpoint_every:
+            command += [f"--checkpoint-every={args.checkpoint_every / args.clock}"]
+        command += [JOB, *args.work]
         if args.phases:
             to = f"--to={args.phases}/{self.machines.index(machine)}.gz"
             command = [sys.executable, str(launch.HERE / "phases/record.py"), to, "--", *command]
@@ -142,7 +144,7 @@ class StandIn:
 
 def report(args: Namespace, machines: list[Machine], began: float, ends: dict, text: str) -> None:
     """Usage is the median machine's, scaled to the target. The peak is the highest, and is not."""
-    weights, plain = int(re.search(r"weights of (\d+)", text)[1]), []
+    weights, plain, launched = int(re.search(r"weights of (\d+)", text)[1]), [], began
     print(COLUMNS)
     for step, (ended, norm) in sorted(ends.items()):
         usage = np.array([each.usage(began, ended) for each in machines])
@@ -156,6 +158,7 @@ def report(args: Namespace, machines: list[Machine], began: float, ends: dict, t
         )
         plain += [seconds] * (0 < step < min(args.events, default=[np.inf])[0])
         began = ended
+    print(f"in all: {(began - launched) * args.clock:.0f} s")
     print(f"a machine was told that it has {args.gib * args.scale:.2f} GiB")
     print(f"a plain step: {np.median(plain):.1f} s" if plain else "no step was plain")
 
@@ -179,7 +182,7 @@ def arguments() -> Namespace:
     add("--gib", type=float, default=GIB, help="a machine's memory, at the target's size")
     add("--mbit", type=float, default=MBIT, help="a machine's link, at the target's size")
     add("--slow", type=float, default=1, help="the last machine's link, as a share of that")
-    add("--checkpoint-every", type=float, default=300, help="in the target's seconds")
+    add("--checkpoint-every", type=float, help="in the target's seconds. Else the pool chooses")
     add("--events", type=event, nargs="+", default=[], help="they need --copies of 2 or more")
     add("--log", type=Path, help="keep the job's output in this file")
     add("--phases", type=Path, help="a folder for phases/report.py. Its cores are the whole host's")
