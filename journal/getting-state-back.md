@@ -29,13 +29,14 @@ The second column has two changes, whose times we did not part:
 
 The samples of the real launch showed where its first minute went. The program took 25 to 33 s. Rank 0 then spent 9 s in the kernel on the pages of its snapshot, and after that each other agent spent 11 s on the pages of its copy.
 Both were one `fallocate`, on one of four cores, and no block could travel meanwhile. Each resume and each newcomer pays the second too.
+And step 0 took 12 s from its norm to its vote, for 4 in later steps, while one thread wrote the first pieces into fresh pages.
 
-A region of 256 MiB or more now gets its pages on all cores, with `MADV_POPULATE_WRITE`. That also maps them, so the first write takes no fault.
+A region of 16 MiB or more that somebody waits for now gets its pages on all cores, with `MADV_POPULATE_WRITE`. That also maps them, so the first write takes no fault.
 
-| A GiB on four cores of this host, twice in turn, s | Its pages | And one write to all of it |
+| Getting a GiB and writing to it, on four cores of this host, twice in turn, s | As one region | In pieces of 24 MiB |
 | --- | --- | --- |
-| `fallocate` | 0.80; 0.79 | 1.55; 1.56 |
-| Four threads | 0.42; 0.41 | **0.50; 0.48** |
+| `fallocate` | 1.47; 1.19 | 1.34; 1.49 |
+| Four threads | **0.47; 0.44** | **0.61; 0.68** |
 
 Pages cost the real machines four times as much as this host, and the change has not been timed there.
 

@@ -143,7 +143,7 @@ def test_a_held_array_keeps_its_values_and_its_region_is_reused_afterwards(kept_
 
 
 def test_a_large_region_comes_with_its_pages_mapped():
-    size = 257 << 20
+    size = 24 << 20
     data, before = memory.allocate(size), resource.getrusage(resource.RUSAGE_THREAD).ru_minflt
     data[::PAGE] = 1
     assert resource.getrusage(resource.RUSAGE_THREAD).ru_minflt - before < size // PAGE // 100

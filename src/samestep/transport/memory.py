@@ -38,7 +38,7 @@ _MADV_REMOVE = 9
 MADV_POPULATE_WRITE = 23  # From Linux 5.14.
 _MADV_COLLAPSE = 25  # From Linux 6.1, even where shared memory has no huge pages by default.
 _FAILED = ctypes.c_void_p(-1).value
-_MIN_SIDE_BY_SIDE_BYTES, _STRETCH_BYTES, _MOST_THREADS = 256 << 20, 32 << 20, 8
+_MIN_SIDE_BY_SIDE_BYTES, _STRETCH_BYTES, _MOST_THREADS = 16 << 20, 2 << 20, 8
 _IDLE_STEPS = 16
 _KEPT_STEPS = 2
 
@@ -136,10 +136,26 @@ class Region:
     @classmethod
     def create(cls, size: int, *, huge: bool = False) -> "Region":
         region = cls.unreserved(size)
-        if size >= _MIN_SIDE_BY_SIDE_BYTES and not huge:
-            region._populate()
         # Otherwise a lack of memory would crash the first write.
         region.reserve(0, region.size, huge=huge)
+        return region
+
+    @classmethod
+    def populated(cls, size: int) -> "Region":
+        """Like `create`, on all the caller's cores. See journal/getting-state-back.md.
+
+        A virtual machine may take seconds for each GiB, and one call of `fallocate` uses one core.
+        """
+
+        def populate(at: int) -> None:
+            stretch = min(_STRETCH_BYTES, region.size - at)
+            _libc.madvise(region.addresses.start + at, stretch, MADV_POPULATE_WRITE)
+
+        region = cls.unreserved(size)
+        if size >= _MIN_SIDE_BY_SIDE_BYTES:
+            threads = min(len(os.sched_getaffinity(0)), _MOST_THREADS)
+            in_threads(populate, range(0, region.size, _STRETCH_BYTES), threads)
+        region.reserve(0, region.size, huge=False)
         return region
 
     @classmethod
@@ -166,19 +182,6 @@ class Region:
         except OSError as error:
             size = stop - start
             raise MemoryError(f"cannot get {size} bytes of shared memory: {error}") from None
-
-    def _populate(self) -> None:
-        """Gets what pages it can, on all its cores. See journal/getting-state-back.md.
-
-        A virtual machine may take seconds for each GiB, and one call of `fallocate` uses one core.
-        """
-
-        def populate(at: int) -> None:
-            size = min(_STRETCH_BYTES, self.size - at)
-            _libc.madvise(self.addresses.start + at, size, MADV_POPULATE_WRITE)
-
-        threads = min(len(os.sched_getaffinity(0)), _MOST_THREADS)
-        in_threads(populate, range(0, self.size, _STRETCH_BYTES), threads)
 
     def fileno(self) -> int:
         return self._descriptor
@@ -315,7 +318,9 @@ def sealed(array: Bytes) -> Bytes:
 
 def allocate(size: int) -> Bytes:
     """Memory that can be sent to another process, for one use."""
-    return np.empty(size, np.uint8) if size < MIN_SHARED_BYTES else Region.create(size).lend(size)
+    if size < MIN_SHARED_BYTES:
+        return np.empty(size, np.uint8)
+    return Region.populated(size).lend(size)
 
 
 class Pool:

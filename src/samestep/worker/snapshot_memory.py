@@ -40,7 +40,7 @@ class SnapshotMemory:
         while self._idle and self._idle[0].size < size:
             self._discard(self._idle.popleft())
         self._regions += not self._idle
-        region = self._idle.popleft() if self._idle else Region.create(size)
+        region = self._idle.popleft() if self._idle else Region.populated(size)
         return region.lend(size, Lease(lambda: self._idle.append(region)))
 
     def _map(self, size: int) -> None:
