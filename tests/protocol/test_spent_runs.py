@@ -31,7 +31,7 @@ def test_neither_process_keeps_a_spent_gradient(keeps_all):
     run = run_with(agent.unwrap(envelope, deque()), keeps_all=keeps_all)
     agent.unwrap(worker.wrap(None, None)[0], deque())
     assert not freed
-    run.spend(SPEC)
+    run.spend()
     assert bool(freed) == run.is_spent != keeps_all
 
 
@@ -39,7 +39,7 @@ def test_a_witness_vouches_only_for_what_it_has_read():
     def work(*, spends, witnesses):
         run = run_with(np.ones(SPEC.leaf_bytes, np.uint8), witnesses=witnesses)
         if spends:
-            run.spend(SPEC)
+            run.spend()
         run.note(Done(1, Findings(), 0, 0), None)
         run.be_witness()
         return run.done.findings

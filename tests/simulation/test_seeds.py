@@ -54,6 +54,10 @@ MUST_HAPPEN = {
         *("late machine covered", "follower taken back", "slots added by a worker that lingered"),
         "slots added after the body had returned",
     },
+    "sums": {
+        *("holder left behind within a step", "run with kept subtrees", "run with freed subtrees"),
+        "notice",
+    },
     "alone": {"proof by a follower", "update by a worker that follows alone", "failed proof"},
     "pairs": {"lone survivor ahead", "Break", "shared update", "new world size"},
     "metrics": {"metrics delivered again", "followed by a worker", "Break", "new world size"},
@@ -104,6 +108,7 @@ _QUICKLY_FOUND = {
             ("followers", 0, 900),
             ("entrants", 0, 450),
             ("dealings", 0, 600),
+            ("sums", 0, 300),
             ("changes", 0, 600),
             ("pauses", 0, 300),
             ("alone", 0, 450),

@@ -6,9 +6,12 @@ import pytest
 from msgspec.structs import replace
 
 from samestep.core.entries import Policy, StateSource
+from samestep.protocol.member.worker_run import WorkerRun
 
 from .churn import ChurnAgent, SlowWorker
 from .dealings import freeze
+from .departures import give_notice
+from .planted import plant
 from .shards import LENGTHS, ShardedJob, with_pieces
 from .world import World
 
@@ -53,7 +56,7 @@ class SteadyAgent(ChurnAgent):
 class Pool(ShardedJob):
     """It has the default time-outs, and no machine comes back. `STEP` has just begun."""
 
-    AGENT, start_s, long_slot = SteadyAgent, 30, None
+    AGENT, start_s, long_slot, _reached_at = SteadyAgent, 30, None, 0
 
     def __init__(self, *, memory=0, copies=3, workers=1, coordinators=1, audit=0):
         self.computed = defaultdict(lambda: defaultdict(Counter))  # By step and agent.
@@ -66,15 +69,12 @@ class Pool(ShardedJob):
         self.start_agents = lambda *_: None
 
     def reach(self, cursor):
-        """Returns how long the last step took."""
-        assert self.world.run(1000, lambda: self.history.cursor >= cursor), self.stuck()
-        assert (
-            self.history.cursor < 2
-            or self.history.view.source is StateSource.LIVE
-            or (self.history.view.number == 1)
-        )
-        before, last = [*self.history.recent_commits][-2:]
-        return last.time - before.time
+        """Returns the time since it was last called."""
+        assert self.world.run(300, lambda: self.history.cursor >= cursor), self.stuck()
+        views = [*self.history.recent_views][1:]
+        assert all(each.source is StateSource.LIVE for each in views)
+        began, self._reached_at = self._reached_at, self.world.now
+        return self.world.now - began
 
     def kill(self, *agents):
         """Their connections close, as those of real processes do."""
@@ -128,11 +128,88 @@ def ends_step(job, *gone):
     return took_s
 
 
-def test_a_hung_worker_is_replaced_once_the_step_is_a_step_late():
-    job = Pool(memory=2 * GRADIENT)
+@pytest.mark.parametrize("workers", [1, 2])
+@pytest.mark.parametrize("at_s", [1, 12, 19])
+@pytest.mark.parametrize("place", [0, 3])
+def test_a_killed_owner_costs_only_its_own_slots(place, at_s, workers):
+    job = Pool(workers=workers)
+    job.world.run(at_s)
+    job.kill(gone := job.agents()[place])
+    assert ends_step(job, gone) < STEP_S + 2 * SLOT_S + 3
+    assert gone.machine not in job.history.view.machines
+
+
+def test_the_survivors_work_on_through_a_silent_owners_time_out():
+    job = Pool()
     job.world.run(5)
-    job.agents()[3].local_workers[0].pause(10_000)
-    assert job.reach(STEP + 1) < 3.4 * STEP_S
+    freeze(gone := job.agents()[3], 1000)
+    assert ends_step(job, gone) < STEP_S + 2 * SLOT_S + 1
+
+
+@pytest.mark.parametrize("wakes_s", [11, 14, 24, 30])
+def test_an_owner_that_wakes_too_late_enters_again(wakes_s):
+    job = Pool()
+    job.world.run(2)
+    freeze(late := job.agents()[3], wakes_s)
+    ends_step(job, late)
+    job.reach(STEP + 6)
+    assert late.member.context.pieces.step == STEP + 5 and late.member.context.pieces.held
+
+
+def test_a_second_loss_in_a_sharded_step_moves_no_slot():
+    job = Pool()
+    first, second = job.agents()[3:5]
+    for agent in first, second:
+        job.world.run(8)
+        job.kill(agent)
+    assert ends_step(job, first, second) < STEP_S + 3 * SLOT_S + 1
+
+
+def test_a_short_notice_costs_only_the_leavers_slots():
+    job = Pool()
+    job.world.run(10)
+    give_notice(job, leaver := job.agents()[3], 5)
+    assert ends_step(job, leaver) < STEP_S + 2 * SLOT_S + 1
+
+
+def test_a_lost_worker_costs_only_its_own_slots():
+    job = Pool()
+    job.world.run(12)
+    (agent := job.agents()[3]).local_workers[0].crash()
+    assert ends_step(job, agent) < STEP_S + 2 * SLOT_S + 1
+
+
+def test_a_new_leader_repeats_no_slot():
+    job = Pool(coordinators=3)
+    job.world.run(12)
+    job.ledger.leaders()[0].die()
+    assert ends_step(job) < STEP_S + 1
+
+
+def test_a_machine_that_is_short_of_memory_keeps_nothing():
+    job = Pool(memory=6 * GRADIENT)
+    job.world.run(19)
+    runs = [x.run for agent in job.agents() for x in agent.member.context.local_workers.all]
+    assert not any(len(data) for run in runs for each, data in run.kept() if each.spec.piece)
+
+
+def test_kept_sums_dodge_no_whole_audit():
+    job = Pool(audit=1)
+    job.world.run(12)
+    job.kill(job.agents()[3])
+    job.reach(STEP + 1)
+    assert sum(job.history.recent_commits[-1].audited.passed) == job.slots
+
+
+@pytest.mark.parametrize("memory", [0, 2 * GRADIENT])
+def test_a_hung_worker_is_replaced_once_the_step_is_a_step_late(memory):
+    job = Pool(memory=memory)
+    job.world.run(5)
+    (agent := job.agents()[3]).local_workers[0].pause(10_000)
+    if memory:
+        assert job.reach(STEP + 1) < 3.4 * STEP_S
+    else:
+        assert ends_step(job, agent) < 2.4 * STEP_S
 
 
 def test_a_slot_that_is_long_on_any_machine_costs_one_worker():
@@ -148,3 +225,20 @@ def test_a_worker_that_stalls_for_less_than_a_step_is_waited_for():
     job.agents()[3].local_workers[0].pause(0.9 * STEP_S)
     ends_step(job)
     assert job.history.view.number == 1
+
+
+def test_a_run_whose_subtrees_were_freed_begins_again():
+    def fail_a_link():
+        job = Pool(memory=2 * GRADIENT)
+        job.world.run(12)
+        job.agents()[3].member.unreachable(job.agents()[4].machine, "it was reset")
+        job.reach(STEP + 1)
+        assert job.history.view.number == 2
+
+    def stays_unspent(spend, run):
+        spend(run)
+        run.is_spent = False
+
+    fail_a_link()
+    with plant(WorkerRun.spend, stays_unspent), pytest.raises(AssertionError):
+        fail_a_link()

@@ -210,6 +210,7 @@ class Budget(Record, frozen=True):
     errands: int  # For a newcomer's or a checkpoint's blocks, and copies of pieces being saved.
     kept: int  # For each worker's stretch of kept pages.
     batch: int  # How much of the pieces one write to a checkpoint may take. It is in `errands`.
+    keeping: int = 0  # For subtrees that have left, so that a new attempt need not compute them.
 
 
 class Shards(Record, frozen=True):

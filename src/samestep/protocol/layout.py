@@ -162,10 +162,8 @@ class MachineLayout:
             self.slots_by_place = [of_ranks(run) for run in ranks]
         else:
             self.slots_by_place = shared_slots(
-                slots, view.machines, counts, following, schedule, loads, waves
+                slots, view.machines, counts, following, schedule, loads, waves, width
             )
-            if width:
-                self.slots_by_place = in_turns([*map(tree.size, self.slots_by_place)], width)
         self.own_slots = self.slots_by_place[self.place]
         sizes = zip(self.slots_by_place, self.view.machines, strict=True)
         if counts is not None and waves:  # The runs that go on were told what held at first.

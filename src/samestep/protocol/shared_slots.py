@@ -14,6 +14,7 @@ from samestep.core.messages.agents import Directive
 from samestep.core.reduce import tree
 from samestep.core.reduce.teams import Schedule, Team, form
 from samestep.core.reduce.tree import Span, Spans
+from samestep.core.shards.turns import in_turns
 
 _SMALLEST_TEAM = 4
 _MOST_COVERED = 1 / 3  # A zone covers for its own machines while no more of its workers follow.
@@ -54,12 +55,14 @@ def shared_slots(
     schedule: Schedule,
     loads: bytes = b"",
     waves: Sequence[Collection[int]] = (),
+    width: int = 0,
 ) -> list[Spans]:
     """Each contributor's slots: those that it holds anyway, and a share of the followers'.
 
     The odd ones go to the machines with the least `loads`, in the nearest of the schedule's teams.
     The `waves` have the followers that left within the step, in order. Each deals only the slots
-    that its own machines have by then, so it takes none from any other.
+    that its own machines have by then, so it takes none from any other. With a `width`, the
+    machines take the slots in turns before the first wave.
     """
     named = tuple(machine.zone for machine in machines)
     everyone = form(replace(schedule, team=_SMALLEST_TEAM, in_pairs=True), named)
@@ -84,14 +87,22 @@ def shared_slots(
             held[place] = tree.joined((*held.get(place, ()), *spans))
             added[place] += tree.size(spans) / max(wanted[place], 1)
 
-    for wave in set(following).difference(*waves), *waves:
-        leaving = {places[agent] for agent in wave if agent in places}
-        away |= leaving
+    def leave(agents: Collection[int]) -> None:
+        leaving = {places[agent] for agent in agents if agent in places}
+        away.update(leaving)
         zones = [set(zone) for zone in schedule.zones(named) if leaving.intersection(zone)]
         if any(workers(zone & away) > _MOST_COVERED * workers(zone) for zone in zones):
             zones = [set(everyone.members)]
         for zone in zones:
             cover(zone & leaving, zone - away)
+
+    leave(set(following).difference(*waves))
+    if width:
+        seats = [place for place in wanted if place not in away]
+        turns = in_turns([tree.size(held.get(place, ())) for place in seats], width)
+        held.update(zip(seats, turns, strict=True))
+    for wave in waves:
+        leave(wave)
     return [held.get(place, ()) for place in range(len(machines)) if place not in away]
 
 

@@ -114,7 +114,8 @@ def plan(
     costs = _Costs(memory, sizes.leaf, state, sizes, *shape, load)
     # Without `balance` each rank adds up its whole run of slots, whatever that takes.
     width = costs.width if balance else costs.slots
-    return Budget(width, *costs.rooms(width), costs.errands, kept(memory, workers), costs.batch)
+    rest = costs.errands, kept(memory, workers), costs.batch, costs.keeping
+    return Budget(width, *costs.rooms(width), *rest)
 
 
 def least_memory(machines: Iterable[Machine]) -> int:
@@ -200,9 +201,17 @@ class _Costs:
         return self.sending(width) + self.owning(width)
 
     @property
+    def keeping(self) -> int:
+        """Nothing, unless the subtrees of a whole step fit, and take no room from the width."""
+        each, node = -(-self.slots // (self.machines * self.workers)), self.gradient.node
+        usual = (self.workers * each.bit_count() + 1) * node
+        most = usual + 2 * self.workers * each * node  # Twice its slots, each by itself.
+        room = self._ample - _BATCHES * least_batch(self.memory) - int(self.memory * _SLACK)
+        return min(room // 2, most) if room // 2 >= usual else 0
+
+    @property
     def batch(self) -> int:
-        ample = self._unfixed - 2 * self.adding(self.slots)
-        return max(least_batch(self.memory), ample // _BATCHES)
+        return max(least_batch(self.memory), (self._ample - self._for_keeping) // _BATCHES)
 
     @property
     def errands(self) -> int:
@@ -239,7 +248,16 @@ class _Costs:
 
     @property
     def _free(self) -> int:
-        return self._unfixed - _BATCHES * self.batch
+        return self._unfixed - _BATCHES * self.batch - self._for_keeping
+
+    @property
+    def _ample(self) -> int:
+        return self._unfixed - 2 * self.adding(self.slots)
+
+    @property
+    def _for_keeping(self) -> int:
+        """A new attempt adds the kept subtrees up again, into new memory."""
+        return self.keeping * 3 // 2
 
 
 def _log(number: int) -> int:

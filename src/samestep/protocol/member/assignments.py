@@ -142,7 +142,7 @@ class Assignments:
                 self._runs, assignment, slots, checks=check, stands_in=stands_in, keeps_all=once
             )
             if first_run := ended.get(worker):
-                run.slots, run.contributions = first_run.slots, [*first_run.contributions]
+                run.add_to(first_run)
             worker.set_run(run)
             is_new = thorough or not worker.trusted
             # At a new step, the leader asks for a check if it may ask for a checkpoint next.
@@ -233,7 +233,7 @@ class Assignments:
     def _deal_to_ended(self, layout: MachineLayout) -> dict[Worker, WorkerRun]:
         """Deals the free slots to workers whose bodies have returned, and returns their runs.
 
-        A proof's and an audit's digests would be lost, and a sharded gradient has been freed.
+        A proof's and an audit's digests would be lost.
         """
         runs = {x: x.run for x in self._local_workers.all if x.run}
         free = size(layout.own_slots) - sum(size(run.slots) for run in runs.values())
@@ -275,7 +275,7 @@ def _has_records(directive: Directive, layout: MachineLayout, start: Start | Non
 
 
 def _may_be_added_to(run: WorkerRun) -> bool:
-    if run.done is None or run.leaves_given or run.keeps_all:
+    if run.done is None or run.is_spent or run.keeps_all:
         return False
     report = run.done.report or Report()
     return not (run.done.findings.work or report.opinions or report.is_flagged or report.errors)

@@ -11,7 +11,6 @@ from samestep.core.entries import LateMetrics, Policy, Start, StateSource, View
 from samestep.core.errors import Cause, Exit, with_traceback
 from samestep.core.messages.agents import Vote
 from samestep.core.messages.workers import Crashing, Done
-from samestep.core.reduce.spec import Spec
 from samestep.core.reduce.tree import Spans, joined
 from samestep.protocol.agreement import require_same
 from samestep.protocol.halt import MustHalt
@@ -92,10 +91,11 @@ class LocalWorkers:
             return worker.run.slots if worker.run else ()
         return joined((*worker.run.slots, *self.dealer.share(worker.local_rank)))
 
-    def spend(self, spec: Spec) -> None:
-        for worker in self.all:
-            if worker.run is not None:
-                worker.run.spend(spec)
+    def spend(self, keeping: int) -> None:
+        """Frees the runs' sharded gradients, unless all that they have given fits in `keeping`."""
+        runs = [worker.run for worker in self.all if worker.run is not None]
+        for run in runs if sum(each.bytes_given for each in runs) > keeping else ():
+            run.spend()
 
     def arrange(self, view: View, ranks: range, step: int, *, continuous: bool) -> None:
         """Gives each rank a process that has the state of `step`, or can be admitted with it.

@@ -2,7 +2,8 @@
 
 A run can outlive the attempt in which it began. The agent keeps what the run contributed, so that
 another attempt at the same step can use it without running the body again. But a sharded
-gradient is as large as the model, so it is freed as it leaves, and the run is then *spent*.
+gradient is as large as the model. Beyond `Budget.keeping` it is freed as it leaves, and the run is
+then *spent*.
 """
 
 from collections.abc import Collection
@@ -34,7 +35,8 @@ class WorkerRun:
     contributions: list[tuple[Contribution, Bytes | None]] = field(default_factory=list)
     keeps_all: bool = False  # Whether the body may not run again.
     is_spent: bool = False
-    leaves_given: int = 0  # To all the pieces.
+    leaves_given: int = 0  # To all the pieces,
+    bytes_given: int = 0  # and their size.
     asks: RoomWanted | None = None  # Set while it waits for room.
     holds: int = 0  # The bytes that it will have with that,
     needs: int = 0  # and the most that it may need, as of its last grant.
@@ -46,7 +48,7 @@ class WorkerRun:
     done: Done | None = None
     witnesses: bool = False
     parcel_from: int | None = None  # For a follower, the agent whose results it has been sent.
-    _by_piece: dict[Spec, list[int]] = field(default_factory=dict)  # Places in `contributions`.
+    _unspent: list[int] = field(default_factory=list)  # Places in `contributions`.
     _freed: Work = field(default_factory=Work)  # For a witness, of the contributions that are gone.
 
     @property
@@ -62,9 +64,10 @@ class WorkerRun:
             case Contribution(spec=spec):
                 if spec.piece is not None:
                     self.leaves_given += message.span[1] - message.span[0]
+                    self.bytes_given += len(data)
                     self.holds -= len(data)
                 if spec.piece is not None and data.size and not self.keeps_all:
-                    self._by_piece.setdefault(spec, []).append(len(self.contributions))
+                    self._unspent.append(len(self.contributions))
                 self.contributions.append((message, data))
             case Done():
                 self.done, self.waiting, self.asks = message, None, None
@@ -83,14 +86,21 @@ class WorkerRun:
     def kept(self) -> list[tuple[Contribution, Bytes]]:
         return [(each, data) for each, data in self.contributions if data is not None]
 
-    def spend(self, spec: Spec) -> None:
-        """Frees its contributions to a piece."""
-        for place in self._by_piece.pop(spec, ()):
+    def add_to(self, first: "WorkerRun") -> None:
+        """It computes further slots of a run whose body has returned."""
+        self.slots, self.contributions = first.slots, [*first.contributions]
+        self.leaves_given, self.bytes_given = first.leaves_given, first.bytes_given
+        self._unspent = [*first._unspent]
+
+    def spend(self) -> None:
+        """Frees its contributions to the pieces."""
+        places, self._unspent = self._unspent, []
+        for place in places:
             each, data = self.contributions[place]
             self.contributions[place], self.is_spent = (each, None), True
             assert data is not None
             if self.witnesses:
-                self._freed.add_sent(spec, each.listing, each.span, data)
+                self._freed.add_sent(each.spec, each.listing, each.span, data)
             else:
                 self._freed.fail(self.assignment.rank)
 

@@ -38,6 +38,7 @@ from samestep.protocol.leader.membership.laggards import Laggards
 from samestep.protocol.leader.membership.roles import Move, Roles
 from samestep.protocol.leader.membership.roster import Roster
 from samestep.protocol.leader.recovery.carried import is_needed_by_all, keepers
+from samestep.protocol.leader.recovery.shards import budget
 from samestep.protocol.leader.steps.lateness import Lateness
 
 # Each machine keeps up to this much of results for followers, but no fewer and no more steps.
@@ -172,7 +173,7 @@ class Cover:
 
     def lingers(self, step: int) -> bool:
         """Whether workers wait for slots to cover. See `protocol.member.assignments`."""
-        is_worthwhile = self.covers_late and self.lateness.usual_s > _LINGER_S
+        is_worthwhile = self.lateness.usual_s > _LINGER_S and self._keeps_sums(step)
         return step >= self._lingers_from and self.is_on(step) and is_worthwhile
 
     def stop_lingering(self, step: int) -> None:
@@ -331,6 +332,11 @@ class Cover:
     def is_awaited(self, agent: int) -> bool:
         """Whether covering this machine for being late is known to be of no use."""
         return agent in self._laggards.awaited and self._fresh(agent) is not None
+
+    def _keeps_sums(self, step: int) -> bool:
+        """Whether a new attempt could use what the machines have contributed."""
+        room = budget(self._history, self._view, step, self._history.slots)
+        return self._history.sharding is None or bool(room and room.keeping)
 
     def _keep_results(self, step: int, result_bytes: int) -> bool:
         """Returns False if a follower that is at work needs more than can be kept."""

@@ -160,6 +160,8 @@ class RollCall:
             self._wait_for("a spare, to check the work of a suspect")
             return None
         machines = suspects.reseated(self._history, reviewers)
+        if not resize and (view := self._view_within_step(machines)):
+            return view
         keeps_work = not resize and begun_step.keeps_machines(self._term, self._cover, machines)
         if keeps_work and self._plan_to_cover(same := tuple(self._members.values())):
             machines = same
@@ -194,6 +196,15 @@ class RollCall:
             recovery, behind = recovery._replace(needy=needy), starting
         recovery = entering.without_entered(self._term, self._cover, machines, recovery)
         return self._view(machines, recovery, leavers, behind)
+
+    def _view_within_step(self, chosen: tuple[Machine, ...]) -> View | None:
+        """For a sharded job whose machines can go on with their runs."""
+        found = begun_step.sharded_plan(self._term, self._cover, chosen)
+        if found is None or self._end.spoils_workers:
+            return None
+        (plan, behind), same = found, tuple(self._members.values())
+        view = self._view(same, plan, (), behind)
+        return replace(view, cut_short=self._cut_short(chosen, plan.start))
 
     def _plan(self, machines: tuple[Machine, ...], *, patient: bool) -> Recovery | None:
         """Spares with bad links are tried only if nothing else is left but the initial state."""
@@ -254,13 +265,23 @@ class RollCall:
             time=date,
             job=self._history.job or first_job_id(machines, date),
             policy=roster.policy,
-            planned=self._end.planned and self._members.keys() <= roster.heartbeats.keys(),
+            planned=self._is_planned,
             cut_short=self._never_run_again(machines, recovery),
             behind=behind,
             first_failure=self._term.first_failure,
         )
         near, speeds = roster.within_reach(machines), self._term.pace.links.speeds
         return shards.placed(self._history, view, roster.heartbeats, near, speeds)
+
+    @property
+    def _is_planned(self) -> bool:
+        """To drop a machine whose loss has ended the view before is no second fault."""
+        lost = self._members.keys() - self._roster.heartbeats.keys()
+        if not lost:
+            return self._end.planned
+        is_calm = self._term.unbegun == self._directive.step
+        is_calm &= not any(each.trouble for each in self._answers)
+        return (is_calm or self._end.planned) and lost <= begun_step.left_behind(self._history)
 
     @property
     def _job_machines(self) -> tuple[Machine, ...]:

@@ -65,7 +65,7 @@ def placed(
         for each in places:
             left[machines[each]].discard(piece)
     # A source that goes silent ends the view, so one with notice gives only what no other has.
-    going = {x for x in stock if heartbeats[x.id].notice_s is not None} - {*view.machines}
+    going = {x for x in stock if heartbeats[x.id].notice_s is not None} - {*machines}
     lasting = set[int]().union(*(has for each, has in stock.items() if each not in going))
     stock |= {each: stock[each] - lasting for each in going}
     sources = (Stock(x, (*sorted(has & moving | left.get(x, set())),)) for x, has in stock.items())

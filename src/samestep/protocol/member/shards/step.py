@@ -80,6 +80,7 @@ class ShardedStep:
         self._layout, self._exchange, self._backlog = plans.layout, exchange, backlog
         self._plans, self._gauge = plans, gauge
         self._made: tuple[Sums, Gate] | None = None
+        self._keeping = 0  # As in `Budget`, once those are made.
         self._on_result, self._step = on_result, pieces.step
         self._sums: dict[int, Bytes] = {}
         self._squares = np.zeros(0)
@@ -134,8 +135,9 @@ class ShardedStep:
     def contribute(self, spec: Spec, span: Span, data: Bytes) -> None:
         """With no data, those slots have no gradient."""
         assert spec.piece is not None
-        self._local_workers.spend(spec)
-        self._streams[0].contribute(spec.piece, span, data)
+        sums = self._streams[0]
+        self._local_workers.spend(self._keeping)
+        sums.contribute(spec.piece, span, data)
 
     def review_room(self) -> None:
         if self._pieces.specs is not None and self._pieces.placement is not None:
@@ -260,8 +262,8 @@ class ShardedStep:
         if self._made is None:
             port, layout, specs, step = self._port, self._layout, self._specs, self._step
             budget = self._pieces.budget
-            sending, owning = budget.sending, budget.owning
-            port.data.arena.resize(budget.sending + budget.owning)
+            sending, owning, self._keeping = budget.sending, budget.owning, budget.keeping
+            port.data.arena.resize(sending + owning + self._keeping)
             self._made = (
                 Sums(port, self._plans, specs, step, self._exchange, owning, self.review_room),
                 Gate(port, self._local_workers, layout, step, specs.sharding, sending),
