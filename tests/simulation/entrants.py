@@ -2,7 +2,7 @@
 
 from unittest.mock import patch
 
-from samestep.protocol.leader.membership.entrants import Entrants
+from samestep.protocol.leader.membership.entrants import Entrants, _with_at_most
 from samestep.protocol.member.following.fetcher import Fetcher
 from samestep.protocol.member.following.supplier import Supplier
 
@@ -12,7 +12,8 @@ from . import churn, donors, job
 def simulate(world):
     """The leader's guess at an entry's time may be as wrong as it likes."""
     share = world.random.choice([0.0, 0.5, 1.0])
-    with patch.object(Entrants, "is_quick", True), patch.object(Entrants, "_share", share):
+    risk = patch("samestep.protocol.leader.membership.entrants._RISK", -100)
+    with patch.multiple(Entrants, is_quick=True, _share=share), risk:
         if (draw := world.random.random()) < 0.25:
             donors.simulate(world)
         elif draw > 0.75:
@@ -32,5 +33,5 @@ BUGS = {
         "x.since == step",
         "False",
     ),
-    "an entrant's spare slots go to nobody": (Entrants.counts, "- sum(counts))", "- sum(usual))"),
+    "an entrant's spare slots go to nobody": (_with_at_most, "- sum(counts))", "- sum(usual))"),
 }

@@ -15,6 +15,7 @@ from samestep.protocol.leader.steps.lateness import Lateness
 from samestep.protocol.member.shards import moves
 
 from .churn import ChurnJob
+from .job import Home
 from .runner import run_seed
 from .shards import with_pieces
 from .test_shard_stories import at_next
@@ -200,3 +201,22 @@ def test_a_new_worker_has_slots_at_once_if_the_weights_come_in_a_small_part_of_a
     assert guess.is_quick
     history.footprint = replace(history.footprint, weights=1 << 30)
     assert not guess.is_quick
+
+
+@pytest.mark.parametrize(("newcomers", "has_slots"), [(1, False), (8, True)])
+def test_newcomers_with_large_weights_have_slots_at_once_only_if_that_pays(newcomers, has_slots):
+    job = ChurnJob(World(0), [1] * 8, steps=12, start_s=0.1, compute_s=0.1, slots=128, copies=2)
+    history, most = job.referee.history, 8 + newcomers
+    assert job.world.run(200, lambda: history.cursor == 5)
+    for number in range(8, most):
+        job.homes[f"a{number}"] = Home(f"a{number}", 1)
+    job.start_agents()
+    job.ledger.leaders()[0].leader.request_resize(most)
+    with patch.object(Entrants, "_share", 0.6):
+        assert job.world.run(100, lambda: len(history.view.needy) == newcomers)
+        step, contexts = history.view.start, [each.member.context for each in job.agents()]
+        assert job.world.run(100, lambda: all(x.step == step and x.attempt for x in contexts))
+    counts = contexts[0].directive.counts
+    assert all(counts[8:]) if has_slots else not any(counts[8:])
+    assert max(counts) + has_slots <= 16 - 2 * has_slots
+    assert all(each.source is StateSource.LIVE for each in later_views(job))

@@ -4,26 +4,28 @@ It is an *entrant* in that step. A donor copies the state for it before computin
 slot 0 before a witness. It has as many slots fewer as those two take, so that nobody waits for it.
 If that would leave it none, it follows first, as does one that turns out to be late.
 
-A sharded job can cover nobody, so there an entry must be expected to take a small part of a step.
-Otherwise the machine only votes in its first step. See `entering.py`.
+A sharded step function waits for the sums, so the proof of an entrant with slots is added to the
+step. It has slots only if the others then end sooner by more than that, as when many come together.
+Otherwise it only votes in its first step. See `entering.py`.
 
 How long an entry takes is learned from the steps that had one. A wrong guess costs time, and no
 bit. See journal/entrants.md.
 """
 
 from collections import Counter
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from heapq import heapify, heapreplace
 
 from samestep.core.entries import Machine
 from samestep.core.messages.agents import Heartbeat, Trust
 from samestep.protocol.history import History
+from samestep.protocol.leader.recovery.shards import budget
 from samestep.protocol.leader.steps.lateness import Lateness
 from samestep.protocol.shared_slots import even_counts
 
 _FIRST_GUESS_S = 0.5  # A copy of a small state, its restore, and a slot with cold memory.
 _BYTES_A_SECOND = 100e6  # For a sharded job's weights, whose size the ledger has.
-_LEAST_SHARDED_SHARE = 0.75
+_RISK = 0.25  # Of an entry's time. A sharded job cannot cover an entrant that takes longer.
 _MOST_WORK = 4  # The last step may have had a fault.
 _WEAR = 0.9  # At each entry that held nobody up, and each that was not tried.
 _LATE_STEPS = 0.9  # The others then run out of slots, so one that has no state yet is covered.
@@ -44,9 +46,7 @@ class Entrants:
     def is_quick(self) -> bool:
         """Whether an entrant's workers would have time for a slot each, beside their proofs."""
         history, share = self._history, self._share
-        if history.view is None or (history.sharding and share < _LEAST_SHARDED_SHARE):
-            return False
-        return share * history.slots >= 2 * history.view.world_size
+        return history.view is not None and share * history.slots >= 2 * history.view.world_size
 
     def open(self, step: int, machines: Sequence[Machine]) -> bool:
         """Returns False if the slots are dealt, so that an entry would move finished ones."""
@@ -80,24 +80,22 @@ class Entrants:
     ) -> tuple[int, ...] | None:
         """Each place's slots, if the entrants cannot have as many as at another step."""
         assert self._opened is not None
-        machines = self._opened[1]
+        (step, machines), history = self._opened, self._history
         usual = paced if sum(paced) == slots else even_counts(slots, machines, sides)
-        counts, turns = list(usual), []
-        rounds = max(count / each.workers for count, each in zip(usual, machines, strict=True))
-        for place, machine in enumerate(machines):
-            if (share := self.shares.get(machine.id)) is not None:
-                fitting = max(round(share * rounds) - 1, 1) * machine.workers
-                counts[place] = min(counts[place], fitting)
-            elif usual[place]:
-                turns.append(((usual[place] + 1) / machine.workers, place))
-        if not turns or counts == list(usual):
-            return None
-        heapify(turns)
-        for _ in range(sum(usual) - sum(counts)):
-            place = turns[0][1]
-            counts[place] += 1
-            heapreplace(turns, ((counts[place] + 1) / machines[place].workers, place))
-        return tuple(counts)
+        rounds = _rounds(usual, machines)
+        most = {
+            place: max(round(self.shares[each.id] * rounds) - 1, 1) * each.workers
+            for place, each in enumerate(machines)
+            if each.id in self.shares
+        }
+        if not (history.sharding and history.view):
+            return _with_at_most(most, usual, machines)
+        if (room := budget(history, history.view, step, slots)) and room.width < max(usual):
+            # Its smaller subtrees would come first in the sums, and all would wait for room.
+            most = {place: count - count % room.width for place, count in most.items()}
+        working, idle = (_with_at_most(x, usual, machines) for x in (most, dict.fromkeys(most, 0)))
+        saved = 1 - (_rounds(working or usual, machines) + 1) / _rounds(idle or usual, machines)
+        return working if saved > _RISK * (1 - self._share) else idle
 
     @property
     def work(self) -> float:
@@ -136,3 +134,24 @@ class Entrants:
         has_all = machines is last_machines or set(machines).issuperset(last_machines)
         self._is_comparable = has_passed and has_all and last_step == self._last_new
         self._last_new = step if step == self._history.cursor else None
+
+
+def _rounds(counts: Sequence[int], machines: Sequence[Machine]) -> float:
+    return max(count / each.workers for count, each in zip(counts, machines, strict=True))
+
+
+def _with_at_most(
+    most: Mapping[int, int], usual: Sequence[int], machines: Sequence[Machine]
+) -> tuple[int, ...] | None:
+    """The slots beyond these places' limits go to the least busy others. None if none move."""
+    counts = [min(count, most.get(place, count)) for place, count in enumerate(usual)]
+    others = (place for place, count in enumerate(usual) if count and place not in most)
+    turns = [((usual[place] + 1) / machines[place].workers, place) for place in others]
+    if not turns or counts == list(usual):
+        return None
+    heapify(turns)
+    for _ in range(sum(usual) - sum(counts)):
+        place = turns[0][1]
+        counts[place] += 1
+        heapreplace(turns, ((counts[place] + 1) / machines[place].workers, place))
+    return tuple(counts)
