@@ -1,6 +1,7 @@
 """A checkpoint's arrays as a plain safetensors file: all that were asked for, or none."""
 
 import json
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -8,10 +9,17 @@ import numpy as np
 from numpy.typing import NDArray
 
 from samestep.core.errors import UsageError, trying_to
-from samestep.postmortem.load import find_checkpoint, lacks_entries, load_sharded, read_snapshot
+from samestep.postmortem.load import (
+    add_sharded_entries,
+    find_checkpoint,
+    lacks_entries,
+    load_sharded,
+    read_snapshot,
+)
 from samestep.state import safetensors_file
 from samestep.state.safetensors_file import DTYPE_NAMES, entries_of, head_of
 from samestep.state.state import arrays_under
+from samestep.state.torch.outline import OUTLINE, optimizers_in, outlined
 from samestep.state.tree import Builder, unique_name
 from samestep.system.atomic import write_durably
 
@@ -20,10 +28,10 @@ Arrays = dict[str, NDArray[Any]]
 
 def export_state(run: Path, step: int | str | None, key: str | None, output: Path) -> int:
     """With `key`, names are those inside it, as in its `state_dict()`. Returns their count."""
-    arrays = _everything(run, step) if key is None else _of_key(run, step, key)
+    arrays, metadata = (_everything(run, step), {}) if key is None else _of_key(run, step, key)
     if not arrays:
         raise UsageError("that holds no arrays. `samestep.load_state` gives plain values too")
-    entries = entries_of(arrays, {"format": "pt"})  # transformers refuses a file without this.
+    entries = entries_of(arrays, {"format": "pt"} | metadata)  # transformers needs the format.
     parts = (arrays[name].ravel().view(np.uint8).data for name in list(entries)[1:])
     with trying_to(f"write {output}"):
         write_durably(output.absolute(), head_of(entries), *parts)
@@ -41,16 +49,28 @@ def _everything(run: Path, step: int | str | None) -> Arrays:
     return arrays
 
 
-def _of_key(run: Path, step: int | str | None, key: str) -> Arrays:
-    found, values = _read(run, step, key)
-    if lacks_entries(values[key]) and _settled(run, step)[1]:
-        raise UsageError(
-            f"the job has sharded the state of {key!r}. Leave out --key, and the file has it "
-            "under names that begin with `sharded.`"
-        )
+def _of_key(run: Path, step: int | str | None, key: str) -> tuple[Arrays, dict[str, str]]:
+    """The arrays, and the metadata that an optimizer needs besides."""
+    store, file = find_checkpoint(run, step)
+    found, values = _read(run, file[0], key)
+    if optimizers := [each for _, each in optimizers_in(values)]:
+        reader = store.open(*file)
+        is_short = reader.listing.pieces and any(map(lacks_entries, optimizers))
+        if is_short and not add_sharded_entries(values, reader):
+            raise UsageError(
+                f"the job has sharded state, and this checkpoint does not say which is that of "
+                f"{key!r}. If 0.6.0 or an earlier release wrote it, fork the job for one step. Or "
+                "leave out --key, and the file has it under names that begin with `sharded.`"
+            )
+        with suppress(TypeError):  # JSON cannot hold some value, such as a set.
+            outline, arrays = outlined(values[key])
+            if {name.removeprefix(f"{key}.") for name in found} <= arrays.keys():
+                return arrays, {OUTLINE: outline}
+        if is_short:
+            raise UsageError(f"{key!r} has values that fit no such file. Use `samestep.load_state`")
     arrays = {name.removeprefix(f"{key}."): each for name, each in found.items()}
     assert len(arrays) == len(found)
-    return arrays
+    return arrays, {}
 
 
 def _settled(run: Path, step: int | str | None) -> tuple[int, bool]:

@@ -18,9 +18,11 @@ from samestep.protocol.history import History
 from samestep.protocol.leader.integrity.proofs import fork_before
 from samestep.protocol.retention import File
 from samestep.state import piece_file
-from samestep.state.state import arrays_under, decode, sharded_axes, unversioned
+from samestep.state.state import arrays_under, decode, sharded_axes, sharded_names, unversioned
+from samestep.state.torch.outline import optimizers_in
+from samestep.state.torch.packed import entry_of
 from samestep.storage.archive import Archive
-from samestep.storage.checkpoint_reader import new_bytes
+from samestep.storage.checkpoint_reader import CheckpointReader, new_bytes
 from samestep.storage.checkpoints import Checkpoints
 from samestep.storage.claims import FolderClaim
 from samestep.storage.run_files import RunFiles
@@ -37,12 +39,13 @@ def load_state(
     `run` is a job's `--dir` or `--checkpoint-dir`. A string for `step` is a name that the program
     gave to `job.checkpoint`. Each object's `state_dict()` stands in its place. Tensors come back
     as tensors if torch has been imported, and as arrays otherwise. With `keys`, only those keys of
-    the state are read.
+    the state are read, and a sharded optimizer among them comes with all of its state.
     """
     if isinstance(keys, str):
         raise UsageError(f"keys must be a list, such as [{keys!r}]")
     keys = None if keys is None else list(keys)
-    snapshot = read_snapshot(run, step, keys)
+    store, file = find_checkpoint(run, step)
+    snapshot = _snapshot(store, file, keys)
     if lacking := [x for x in unversioned(snapshot) if keys is None or x in map(str, keys)]:
         print(
             f"samestep: the release that wrote this checkpoint did not save the layers' versions "
@@ -51,15 +54,30 @@ def load_state(
             file=sys.stderr,
         )
     values = decode(snapshot, keys)
-    if emptied := [key for key, value in values.items() if lacks_entries(value)]:
-        store, file = find_checkpoint(run, step)
-        if store.open(*file).listing.pieces:
-            print(
-                f"samestep: {emptied} come without the state that the job had sharded. Read that "
-                "with `samestep.load_sharded`, or leave them out of `keys`",
-                file=sys.stderr,
-            )
+    emptied = [name for name, each in optimizers_in(values) if lacks_entries(each)]
+    if emptied and (reader := store.open(*file)).listing.pieces:
+        if keys is not None and add_sharded_entries(values, reader):
+            return values
+        how = "name their keys in `keys`, or " if sharded_names(snapshot) else ""
+        print(
+            f"samestep: {emptied} come without the state that the job had sharded. To get that, "
+            f"{how}use `samestep.load_sharded`",
+            file=sys.stderr,
+        )
     return values
+
+
+def add_sharded_entries(values: dict[Any, Any], reader: CheckpointReader) -> bool:
+    """Completes the optimizers among these values. False if the checkpoint does not say how."""
+    names = sharded_names(header := reader.header_only())
+    found = [(names[at], each) for at, each in optimizers_in(values) if at in names]
+    wanted = {name for own, _ in found for name in own if name}
+    held = piece_file.joined(reader.pieces(), wanted, sharded_axes(header)) if wanted else {}
+    for own, saved in found:
+        numbers = (each for group in saved["param_groups"] for each in group["params"])
+        entries = ((x, entry_of(held[name])) for x, name in zip(numbers, own, strict=True) if name)
+        saved["state"].update({number: entry for number, entry in entries if entry})
+    return bool(names)
 
 
 def lacks_entries(value: Any) -> bool:
@@ -74,7 +92,10 @@ def read_snapshot(
     run: str | os.PathLike[str], step: int | str | None, keys: Sequence[Any] | None
 ) -> Bytes:
     """With `keys`, the other keys' bytes are left unset, and take no memory."""
-    store, file = find_checkpoint(run, step)
+    return _snapshot(*find_checkpoint(run, step), keys)
+
+
+def _snapshot(store: Checkpoints, file: File, keys: Sequence[Any] | None) -> Bytes:
     if keys is None:
         return store.load(*file, new_bytes)
     reader = store.open(*file)
@@ -121,7 +142,7 @@ def find_checkpoint(
     if seen.job != history.job and (doubt := doubt_about(history, step, files.location)):
         if asked is None or isinstance(asked, str):
             raise UsageError(f"{doubt.story}. {doubt.remedy}. Or ask for a step by number")
-        warnings.warn(doubt.story, stacklevel=4)
+        warnings.warn(doubt.story, stacklevel=3)
     holding = {at: each.files + history.retention.former.get(at, []) for at, each in known.items()}
     found = [file for file in store.paths() if file in holding.get(file[0], ())]
     kept = {at for at, _ in found}

@@ -41,7 +41,7 @@ from samestep.state.outside.kinds import is_scratch
 from samestep.state.restore import Restorer, restride
 from samestep.state.safetensors_file import LINKS, MODES
 from samestep.state.sets import settle_sets
-from samestep.state.tensors import is_module, is_optimizer, is_tensor
+from samestep.state.tensors import is_module, is_optimizer, is_tensor, parameters_of
 from samestep.state.torch import modules, replaced
 from samestep.state.torch.modes import Modes
 from samestep.state.torch.optimizers import (
@@ -65,6 +65,8 @@ from samestep.state.versions import VersionedBuilder, versions_in
 from samestep.state.weak import reference
 
 Record = dict[str, Any]
+# By optimizer, the name that each of its parameters has in the pieces, if it has one.
+ShardedNames = dict[str, list[str | None]]
 
 _VERSIONS = "1", "2", "3"  # For the first two, see `older.py`.
 _ATTRIBUTES = "plain", "borrowed", "members", "copied"  # Those of a layer that training has added.
@@ -113,6 +115,9 @@ class State:
         self.links = ""  # Those that came with the restored snapshot. See `outside.links`.
         # The order in which the pieces have a tensor's axes, if it is not the tensor's own.
         self.sharded_axes: dict[str, list[int]] = {}
+        # Each one's name in the pieces, from the first pass on. Until then a snapshot's word holds.
+        self.sharded_parameters: dict[Any, str] = {}
+        self._sharded_names: ShardedNames = {}
 
     def first_values(self) -> list[Any]:
         """The arrays, containers and objects that it had at `join`, unless they have been freed.
@@ -193,9 +198,17 @@ class State:
         """The blocks of that same file, which stay in the state's arrays."""
         return LentBlocks(*safetensors_file.with_carried(*self._file(links), carried), share)
 
+    def sharded_names(self, flat: Flattener | None = None) -> ShardedNames:
+        if not (names := self.sharded_parameters):
+            return self._sharded_names
+        objects = (flat or self._flatten()[1]).code.items()
+        found = {at: list(map(names.get, parameters_of(x))) for at, x in objects if is_optimizer(x)}
+        return {at: own for at, own in found.items() if any(own)}
+
     def _file(self, links: str) -> tuple[Arrays, dict[str, str]]:
         tree, flat = self._flatten()
         record = self._record(flat) | {"sharded_axes": self.sharded_axes}
+        record["sharded_names"] = self.sharded_names(flat)
         self._check_surroundings(flat)
         if is_older := self._kind is not FirstFile.CURRENT:
             record = older.first_record(self._kind, record, flat, self._flatten()[1])
@@ -234,6 +247,7 @@ class State:
                     "began; give every rank and every restart the same state, or start a new run"
                 )
         self.sharded_axes = record.get("sharded_axes", {})
+        self._sharded_names = record.get("sharded_names", {})
         self._lookups = None  # The snapshot's entries keep their order.
         behind: set[int] | None = None
         if is_older:
@@ -428,6 +442,11 @@ def unversioned(buffer: Any) -> list[str]:
 def sharded_axes(buffer: Any) -> dict[str, list[int]]:
     """See `State.sharded_axes`. It looks only at the header."""
     return dict(_read(buffer).record.get("sharded_axes", {}))
+
+
+def sharded_names(buffer: Any) -> ShardedNames:
+    """It looks only at the header. Releases up to 0.6.0 did not save them."""
+    return dict(_read(buffer).record.get("sharded_names", {}))
 
 
 def has_changed_modes(buffer: Any) -> bool:

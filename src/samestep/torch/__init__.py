@@ -12,5 +12,6 @@ import torch._dynamo  # noqa: F401
 from samestep.torch.body import LossFunction
 from samestep.torch.loop import backward, train
 from samestep.torch.reductions import reduce, reduced
+from samestep.torch.sharded.loading import load_optimizer
 
-__all__ = ["LossFunction", "backward", "reduce", "reduced", "train"]
+__all__ = ["LossFunction", "backward", "load_optimizer", "reduce", "reduced", "train"]

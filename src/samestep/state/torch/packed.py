@@ -11,12 +11,20 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from samestep.device.arrays import copy
+from samestep.state.tensors import imported_torch, tensor_view
 from samestep.state.tree import Builder, Flattener
 
 FORM = "samestep.form"
 # In a piece of torch's own optimizers, whether its state counts. torch makes it in a first update.
 STARTED = "started"
 MASTER = "master"  # The float32 weights of a bfloat16 parameter.
+
+
+class _Reshaping(Builder):
+    def view(self, stored: str, dtype: str, shape: list[int]) -> NDArray[Any]:
+        """`piece_file.joined` gives a parameter's shape to whatever has its size."""
+        return super().view(stored, dtype, shape).reshape(shape)
 
 
 class Packed(NamedTuple):
@@ -35,7 +43,7 @@ class Packed(NamedTuple):
 
     def entry(self) -> dict[str, Any]:
         """A copy, on the CPU."""
-        built: dict[str, Any] = Builder(self.arrays).build(json.loads(self.form))
+        built: dict[str, Any] = _Reshaping(self.arrays).build(json.loads(self.form))
         return built
 
     def blank(self) -> "Packed":
@@ -57,5 +65,17 @@ class Packed(NamedTuple):
 
     def write(self, room: Mapping[str, NDArray[Any]]) -> None:
         for key, each in self.arrays.items():
-            np.copyto(room[key], each)
+            copy(room[key], each)
         room[FORM][:] = np.frombuffer(self.form.ljust(len(room[FORM]), b"\0"), np.uint8)
+
+
+def entry_of(held: Mapping[str, Any]) -> dict[str, Any]:
+    """A parameter's entry in a `state_dict`, from what `piece_file.joined` gives for it."""
+    # What has no element for each weight is the same in all of a tensor's pieces.
+    arrays = {key: each[0] if isinstance(each, list) else each for key, each in held.items()}
+    if FORM in arrays:
+        entry = Packed.in_piece(arrays).entry()
+        arrays = {key: arrays[key] for key in {MASTER} & arrays.keys() - entry.keys() if entry}
+    else:
+        entry, arrays = {}, arrays if arrays.pop(STARTED, False) else {}
+    return entry | {key: tensor_view(x) if imported_torch() else x for key, x in arrays.items()}

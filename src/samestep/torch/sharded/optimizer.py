@@ -26,6 +26,7 @@ from samestep.torch.sharded.courier import LEAST_BYTES, Courier
 from samestep.torch.sharded.first_state import FirstState
 from samestep.torch.sharded.independence import require_independence
 from samestep.torch.sharded.known import KnownUpdate, known_class
+from samestep.torch.sharded.loading import take_readers
 from samestep.torch.sharded.other import OtherUpdate
 from samestep.torch.sharded.replica import cannot_divide
 from samestep.torch.sharded.update import PieceUpdate
@@ -58,7 +59,8 @@ class ShardedOptimizer:
                 raise UsageError(f"shard=True is for the CPU, and {name!r} is on {each.device}")
         if not names:
             raise UsageError("with shard=True, the optimizer must have parameters of the model")
-        self._given, self._has_first_state = FirstState(optimizers, names, {}), True
+        readers = {x: read for x, read in take_readers(optimizers).items() if x in names}
+        self._given, self._has_first_state = FirstState(optimizers, names, readers), True
         self._frozen = [name for name in self._first.frozen if name not in self._given]
 
     def begin(self, step: int, copies: int, *, round_sums: bool = False) -> None:
@@ -74,7 +76,7 @@ class ShardedOptimizer:
         self._follow_settings()
         self._whole = [name for name in first if self._update_by_name[name].is_whole]
         self._largest = max(each.nbytes for each in names)
-        self._forms = list(map(_form, names))
+        self._forms = self._forms_now()
         self._axes = {name: x for name, x in first.axes().items() if name not in self._whole}
         self.sharded = Sharded(
             first,
@@ -181,7 +183,7 @@ class ShardedOptimizer:
         self._let_go()
         for update in self._updates:
             update.step_the_rest()
-        self._state.sharded_axes = self._axes
+        self._state.sharded_axes, self._state.sharded_parameters = self._axes, self.names
         return self._norm
 
     def check(self) -> None:
@@ -189,7 +191,7 @@ class ShardedOptimizer:
         names = parameters.sharded_parameters(self._model, self._optimizers)
         for guard in self._guards:
             guard.check()
-        changed = [x for x, old in zip(self.names, self._forms, strict=True) if _form(x) != old]
+        changed = [x for x, form in self._forms_now().items() if form != self._forms[x]]
         changed += [x for x in self.names | names if (x in names) != (x in self.names)]
         if changed:
             raise UsageError(
@@ -205,6 +207,10 @@ class ShardedOptimizer:
             if name := next(filter(None, map(self.names.get, idle)), None):
                 why = f"{name!r} has no gradient in this step, and would still be updated"
                 raise cannot_divide(optimizer, why)
+
+    def _forms_now(self) -> dict[Tensor, object]:
+        owners = {x: id(each) for each in self._optimizers for x in parameters_of(each)}
+        return {x: (x.shape, x.stride(), x.dtype, x.device, owners.get(x)) for x in self.names}
 
     def _follow_settings(self) -> None:
         self._updates = list(map(self._update_of, self._optimizers))
@@ -249,7 +255,3 @@ class ShardedOptimizer:
             self.sharded.contribute(part, name, scaled, start=start)
 
         return [partial(contribute, start) for start in range(0, len(flat), LONGEST)]
-
-
-def _form(parameter: Tensor) -> object:
-    return parameter.shape, parameter.stride(), parameter.dtype, parameter.device
