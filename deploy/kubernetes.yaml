@@ -57,6 +57,13 @@ spec:
       restartPolicy: Never
       terminationGracePeriodSeconds: 180 # Enough for one step and one checkpoint.
       automountServiceAccountToken: false
+      affinity: # Otherwise one node could take two pods along, or most coordinators.
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels:
+                  app: train
       containers:
         - name: train
           image: your-image-with-samestep-and-train.py
@@ -89,6 +96,7 @@ spec:
             - --hosts=train-[0-8].train
             - --spares=1
             - --workers=8
+            - --notice=175 # Just under the grace period. Preemptible nodes may grant less.
             - --dir=/local
             - --checkpoint-dir=$(CHECKPOINTS)
             - train.py
@@ -108,6 +116,8 @@ spec:
             requests:
               cpu: "8"
               memory: 16Gi
+            limits:
+              memory: 16Gi # samestep plans with the limit, or else with the whole node's memory.
           volumeMounts:
             - name: local
               mountPath: /local

@@ -26,7 +26,6 @@ from samestep.core.entries import Machine, Policy
 from samestep.core.errors import (
     DISMISSED,
     DRAINED,
-    NOTICE_S,
     UNWELCOME,
     Cause,
     Exit,
@@ -71,6 +70,7 @@ def serve(
     checkpoint_dir: Location | None,
     listen: str | None,
     zone: str,
+    notice_s: float,
     host_number: int,
     crew: int,
     run_number: int,
@@ -122,7 +122,9 @@ def serve(
         cores = max(len(CORES) // threads, 1) if len(CORES) < workers * threads else 0
         facts = cores, memory_limit(), hardware_id()
         me = Machine(secrets.randbits(63), address, workers, home, zone, host_number, *facts)
-        return await agent.serve(me, folder, policy, crew, run_number, quiet_end=quiet_end)
+        return await agent.serve(
+            me, folder, policy, crew, run_number, notice_s=notice_s, quiet_end=quiet_end
+        )
 
     try:
         return run(main())
@@ -163,6 +165,7 @@ class Agent:
         crew: int,
         run_number: int,
         *,
+        notice_s: float,
         quiet_end: bool,
     ) -> int:
         self._folder = folder
@@ -170,7 +173,7 @@ class Agent:
         self.workers.connect(member)
         self.data.connect(member)
         self.network.connect(member, me, partial(self._completed, crew))
-        self._loop.add_signal_handler(signal.SIGTERM, member.take_notice, NOTICE_S)
+        self._loop.add_signal_handler(signal.SIGTERM, member.take_notice, notice_s)
         self._notice.give(me.id)  # From now on its launcher may pass SIGTERM on.
         drain.listen(folder, self._hear_drain)
         self._loop.add_signal_handler(signal.SIGINT, self.leave, ExitOrder(Exit.INTERRUPTED, ""))

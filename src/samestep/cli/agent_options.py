@@ -43,6 +43,9 @@ _ANNOTATIONS: dict[str, object] = {
             show_default="300, or less if a pool finds that it pays",
         ),
     ],
+    "notice": Annotated[
+        float, Option(metavar="SECONDS", help="How long this machine has left after SIGTERM.")
+    ],
     "keep_checkpoints": Annotated[
         int, Option(min=2, help="Checkpoints to keep, besides the initial one.")
     ],

@@ -19,7 +19,7 @@ from samestep.client import TIMEOUT_S, Target
 from samestep.core.entries import Halt
 from samestep.core.errors import NOTICE_S, UsageError
 from samestep.core.messages.agents import ResizeRequest
-from samestep.launcher.options import MAX_MACHINES
+from samestep.launcher.options import MAX_MACHINES, MAX_NOTICE_S
 from samestep.storage import pool_sets
 from samestep.storage.archive import Archive
 from samestep.system.paths import Location, is_url, locate
@@ -118,7 +118,8 @@ def drain(
         ),
     ] = None,
     within: Annotated[
-        float, Option(min=0, max=86_400, metavar="SECONDS", help="How long the machine has left.")
+        float,
+        Option(min=0, max=MAX_NOTICE_S, metavar="SECONDS", help="How long the machine has left."),
     ] = NOTICE_S,
     coordinators: ByCoordinators = None,
     secret_file: SecretFile = None,

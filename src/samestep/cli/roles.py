@@ -148,6 +148,7 @@ def agent(
         checkpoint_dir=options.checkpoint_dir and locate(options.checkpoint_dir),
         listen=listen,
         zone=options.zone or "",
+        notice_s=options.notice,
         host_number=host_number,
         crew=crew,
         run_number=run,

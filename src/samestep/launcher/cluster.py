@@ -19,7 +19,6 @@ from samestep.core.entries import Halt
 from samestep.core.errors import (
     DEPARTURE,
     DISMISSAL,
-    NOTICE_S,
     Cause,
     DataError,
     Exit,
@@ -340,7 +339,7 @@ class OneMachine(Supervisor):
 
     def leave(self, status: Status | None) -> None:
         """The leader decides when the agent goes. A seat that none takes serves out the notice."""
-        self._gone_at = self._gone_at or time.monotonic() + NOTICE_S
+        self._gone_at = self._gone_at or time.monotonic() + self.commands.options.notice
         for agent in self.agents.values():
             if agent.pid in self._processes.agent_ids and not agent.has_notice:
                 agent.has_notice = True

@@ -6,12 +6,13 @@ from dataclasses import dataclass, fields
 from pathlib import Path
 
 from samestep.core.entries import Policy, Recover
-from samestep.core.errors import UsageError
+from samestep.core.errors import NOTICE_S, UsageError
 from samestep.system.paths import Location
 
 MAX_MACHINES = 10_000
 MAX_LOCAL_MACHINES = 1024  # Agents that `samestep run` starts on one machine.
 MAX_WORKERS = 1024
+MAX_NOTICE_S = 86_400
 _DEFAULT = Policy(machines=1)
 
 
@@ -28,6 +29,7 @@ class AgentOptions:
     deadline: float = _DEFAULT.deadline_s
     machine_timeout: float = _DEFAULT.machine_timeout_s
     checkpoint_every: float | None = None
+    notice: float = NOTICE_S
     keep_checkpoints: int = _DEFAULT.keep_checkpoints
     keep_older: int = 3
     keep_every: int | None = None
@@ -57,6 +59,8 @@ class AgentOptions:
                 raise UsageError(f"{_flag(name)} must be a positive number of seconds")
         if not 0 <= (self.checkpoint_every or 0) < math.inf:
             raise UsageError("--checkpoint-every must be a number of seconds, 0 or more")
+        if not 0 <= self.notice <= MAX_NOTICE_S:
+            raise UsageError(f"--notice must be a number of seconds, from 0 to {MAX_NOTICE_S:,}")
         if self.audit is not None and not 0 <= self.audit <= 1:
             raise UsageError("--audit is the share of slots to compute again, from 0 to 1")
         if self.audit and self.recover is Recover.ORIGIN:
