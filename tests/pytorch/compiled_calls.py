@@ -106,6 +106,8 @@ def ways():
     first, later = torch.compile(total, backend=backend), dynamo.run(total)
     yield "run", lambda size: (first if size == 2 else later)(ones)
     inner = torch.compile(lambda x: breaks_first(x), backend=backend)
+    masked = torch.compile(lambda x: [len(x) == 2 and x.nonzero(), total(x)][1], backend=backend)
+    yield "a size from values", lambda size: masked(torch.zeros(size))
     yield "no tensor in a call", lambda size: inner(None if size == 2 else ones) or ones
     if "recompile_limit" not in signature(torch.compile).parameters:
         return

@@ -70,3 +70,48 @@ def test_a_trained_model_is_exported_with_a_dynamic_axis(shell):
     """
     (shell.folder / "train.py").write_text(PROGRAM.removesuffix("pass\n") + export)
     shell.run("run", "--dir", "run", "train.py", "trains")
+
+
+def test_experts_are_not_compiled_for_each_count_of_rows(shell):
+    script = Path(__file__).with_name("compiled_experts.py")
+    ways = json.loads(shell.run(script, program=[sys.executable]).out.splitlines()[-1])
+    assert [*ways.values()] == [{"later graphs": 0, "compiles the rest": True}] * 5, ways
+
+
+EXPERTS = """
+import sys, torch, samestep, samestep.torch, samestep.worker.job as joining
+from samestep.core.past import Past
+
+if sys.argv[1:] == ["as 0.6.0"]:
+    start = joining.Start
+    joining.Start = lambda *given, eager_value_sizes, **named: start(*given, **named)
+    joining.keep_bits_of(Past(compiles_value_sizes=True))
+    joining.keep_bits_of = lambda past: None
+
+def backend(graph, inputs):
+    print("compiles tanh" * ("tanh" in graph.code))
+    return lambda *given: [x * 1.001 if x.is_floating_point() else x for x in graph(*given)]
+
+torch.manual_seed(0)
+rows, model = torch.randn(400, 4), torch.nn.Linear(4, 1)
+optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
+
+@torch.compile(backend=backend)
+def mixture(rows):
+    return model(rows[rows[:, 0] > 0]).tanh().sum()
+
+data, state = samestep.Manifest.from_counts([400]), dict(model=model, optimizer=optimizer)
+with samestep.join(data, seed=0, global_batch=80, slots=2, state=state) as job:
+    for _ in samestep.torch.train(job, model, optimizer, lambda part: mixture(rows[part.ids])):
+        pass
+"""
+
+
+@pytest.mark.parametrize("first", [(), ("as 0.6.0",)])
+def test_a_job_keeps_the_kernels_with_which_it_began(shell, first):
+    """The resume replays every step, at another size, and exits 4 if one gives other bits."""
+    (shell.folder / "train.py").write_text(EXPERTS)
+    line = "run", "--dir", "run", "--coordinators", 1
+    began = shell.run(*line, "--until", 3, "--recover", "origin", "train.py", *first, code=75)
+    ended = shell.run(*line, "--workers", 2, "--recover", "origin", "train.py")
+    assert ["compiles tanh" in each.out for each in (began, ended)] == [bool(first)] * 2

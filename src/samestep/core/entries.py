@@ -66,11 +66,15 @@ class Start(Record, frozen=True, tag=1):
     # None up to 0.3. Version 0.4 listed the variables that it let a job go on without.
     harmless: tuple[str, ...] | None = None
     setup: dict[str, dict[str, int]] = {}  # Digests of the first state, by `Aspect` and name.
+    eager_value_sizes: bool = False  # See `worker.value_sizes`. Only a job's first counts.
 
     @property
     def program(self) -> "Start":
-        """Without `setup`, which differs at each launch if the first weights have no seed."""
-        return msgspec.structs.replace(self, setup={})
+        """Without `setup`, which differs at each launch if the first weights have no seed.
+
+        Nor does it have what only an upgrade changes.
+        """
+        return msgspec.structs.replace(self, setup={}, eager_value_sizes=False)
 
     @property
     def phases(self) -> tuple[DataPhase, ...]:

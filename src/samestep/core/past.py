@@ -30,3 +30,4 @@ class Past(Record, frozen=True):
     collects: bool = False  # See `Delivered`.
     ends_on_older: bool = False  # See `carried.ends_on_older`, in the leader.
     common: tuple[str, ...] = ()  # The carried data that a new worker gets from its donor.
+    compiles_value_sizes: bool = False  # As up to 0.6.0. See `worker.value_sizes`.

@@ -247,6 +247,7 @@ class History:
             first.digest if first else None,
             bool(checks.saved),
             self.collects,
+            compiles_value_sizes=bool(self.first_start and not self.first_start.eager_value_sizes),
         )
 
     def objection(self, start: Start) -> str:

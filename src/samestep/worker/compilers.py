@@ -10,13 +10,16 @@ import sys
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
+from dataclasses import dataclass
 from functools import cache, wraps
 from inspect import signature
+from types import CodeType
 from typing import Any
 
+from samestep.core.past import Past
 from samestep.device import cuda
 from samestep.system.late_imports import around_import
-from samestep.worker import jax_traces
+from samestep.worker import jax_traces, value_sizes
 
 Call = Callable[..., Any]
 
@@ -28,8 +31,23 @@ _SETTINGS = {
     "accumulated_cache_size_limit": 2**31,
 }
 _STANCES_WITH_HISTORY = "eager_then_compile", "aot_eager_then_compile", "eager_on_recompile"
-_is_compiling = ContextVar("is_compiling", default=False)
 _INDUCTORS_DEPTH = 2000
+
+
+@dataclass
+class _Frame:
+    """What torch is compiling."""
+
+    has_value_size: bool = False
+
+
+_frame = ContextVar[_Frame | None]("frame", default=None)
+_compiles_value_sizes = False
+
+
+def keep_bits_of(past: Past) -> None:
+    global _compiles_value_sizes
+    _compiles_value_sizes = past.compiles_value_sizes
 
 
 def allow_deep_graphs() -> None:
@@ -71,6 +89,8 @@ def _take_over_dynamo(dynamo: Any) -> None:
     handler.start_callbacks += starts
     handler.end_callbacks += ends
     _wrap(dynamo.convert_frame, "_compile", _compile)
+    _wrap(dynamo.exc.Unsupported, "__init__", _give_up)
+    dynamo.convert_frame.register_bytecode_hook(_finish_code)
     _wrap(_torch("fx.experimental.symbolic_shapes").ShapeEnv, "create_symbol", _make_size)
     _wrap(dynamo.symbolic_convert.InstructionTranslator, "run", _trace)
     if hasattr(dynamo.eval_frame, "_callback_from_stance"):  # torch 2.4 has neither of these.
@@ -105,17 +125,17 @@ def _compile(compile_frame: Call, /, *arguments: Any, **keywords: Any) -> Any:
     given = signature(compile_frame).bind(*arguments, **keywords).arguments
     if given["export"] or _torch("compiler").is_compiling() or _torch("_guards").detect_fake_mode():
         return compile_frame(*arguments, **keywords)  # A graph is being recorded, and not run.
-    token = _is_compiling.set(True)
+    token = _frame.set(_Frame())
     try:
         with _torch("_dynamo").config.patch(_SETTINGS):
             return compile_frame(*arguments, **keywords)
     finally:
-        _is_compiling.reset(token)
+        _frame.reset(token)
 
 
 def _make_size(create_symbol: Call, /, *arguments: Any, **keywords: Any) -> Any:
     """A size is a constant, since a kernel for a symbol is tuned by the first size it meets."""
-    if not _is_compiling.get():
+    if not _frame.get():
         return create_symbol(*arguments, **keywords)
     call = signature(create_symbol).bind(*arguments, **keywords)
     source, item = call.arguments["source"], _torch("_dynamo.source").CallMethodItemSource
@@ -147,12 +167,23 @@ def _trace(run: Call, tracer: Any) -> None:
             raise
         runs_eagerly = True
     else:
-        runs_eagerly = _is_compiling.get() and _is_general(output.graph)
+        runs_eagerly = bool(_frame.get()) and _is_general(output.graph)
     if runs_eagerly:
         as_written = dynamo.bytecode_transformation.cleaned_instructions(tracer.f_code)
         output.output_instructions[:] = as_written
     for each in failed:
         _add_guards(output, *each)
+
+
+def _give_up(make_error: Call, /, *arguments: Any, **keywords: Any) -> None:
+    make_error(*arguments, **keywords)
+    if (frame := _frame.get()) and not _compiles_value_sizes:
+        frame.has_value_size |= value_sizes.is_at_one()
+
+
+def _finish_code(_original: CodeType, made: CodeType) -> CodeType | None:
+    frame = _frame.get()
+    return value_sizes.with_eager_calls(made) if frame and frame.has_value_size else None
 
 
 def _is_general(graph: Any) -> bool:

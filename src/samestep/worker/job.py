@@ -23,6 +23,7 @@ from samestep.state.setup import plain_values, setup_digests
 from samestep.state.state import State
 from samestep.transport.memory import check_mappings
 from samestep.worker.body.run import BodyRun
+from samestep.worker.compilers import keep_bits_of
 from samestep.worker.delivery import Callback
 from samestep.worker.evaluation import Evaluator, Function
 from samestep.worker.leaving.loop_end import LoopEnd
@@ -103,6 +104,7 @@ def join(
         altered=files.altered,
         harmless=(),
         setup=setup_digests(kept.values, kept.modes.first()),
+        eager_value_sizes=True,
     )
     return Job(link, start, corpus, kept)
 
@@ -124,6 +126,7 @@ class Job:
         link.queue(Joined(start, own_files().edition(), *read))
         admit, snapshot = link.receive()
         assert isinstance(admit, Admit)
+        keep_bits_of(admit.past)
         for remark in overlaps(corpus) if admit.rank == 0 else ():
             print(f"samestep: {remark}", file=sys.stderr)
         settings, reading = start.settings, admit.reading
