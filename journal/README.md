@@ -158,6 +158,7 @@ Each file here records one design decision: the problem, the options with their 
 - [Sharding a torch optimizer](sharded-torch.md)
 - [Sharding an optimizer that samestep does not know](other-optimizers.md)
 - [A sharded optimizer's way in and out](moving-optimizers.md)
+- [A sharded optimizer for a model on a device](sharded-on-a-device.md)
 - [One budget for a sharded machine](one-budget.md)
 - [A slow link in a sharded job](slow-links.md)
 - [Gradients stream](streaming-gradients.md)

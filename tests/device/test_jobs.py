@@ -51,6 +51,26 @@ def test_a_lone_worker_comes_back_from_a_checkpoint_that_loads_without_a_device(
     assert shell.run("-c", load, program=[sys.executable], env=env).out == "8 cpu\n"
 
 
+@pytest.mark.parametrize("dtype", ["float32", "bfloat16"])
+def test_a_sharded_job_keeps_its_bits_through_kills_and_a_resume_at_another_size(
+    shell, device, dtype
+):
+    def result(job):
+        [found] = {line.split()[-1] for line in job.out.splitlines() if "RESULT" in line}
+        assert "Traceback" not in job.err
+        return found
+
+    # The stand-in computes as the CPU does, so it must also give the bits of the CPU's own path.
+    wanted = result(
+        run(shell, "sharded.py", "cuda" if device == "cuda" else "cpu", dtype, workers=1)
+    )
+    program = HERE / "sharded.py", device, dtype, "kill:0", "kill:4"
+    start = "run", "--dir", "run", "--coordinators", 1, "--machines"
+    shell.run(*start, 3, "--until", 3, *program, code=75)
+    assert result(shell.run(*start, 1, "--workers", 2, *program)) == wanted
+    assert len(list(shell.folder.glob("kill:*"))) == 2
+
+
 @pytest.mark.parametrize(
     "name", ["SparseRows", "Complex", "OverflowingScaler", "SizedOnFirstUse", "LossWithBuffers"]
 )

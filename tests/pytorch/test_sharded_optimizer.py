@@ -117,9 +117,9 @@ def test_what_cannot_be_sharded_is_named(message):
         shard(model, optimizer)
 
 
-def test_a_model_off_the_cpu_is_refused():
+def test_a_model_on_another_kind_of_device_is_refused():
     model = nn.Linear(2, 3, device="meta")
-    with pytest.raises(UsageError, match="'weight' is on meta"):
+    with pytest.raises(UsageError, match="'weight', since it is on meta"):
         shard(model, optim.Adam(model.parameters()), State({}))
 
 

@@ -17,15 +17,19 @@ _GOLDEN = 0x9E3779B97F4A7C15 - 2**64
 _ROUNDS = (30, 0xBF58476D1CE4E5B9 - 2**64), (27, 0x94D049BB133111EB - 2**64), (31, None)
 
 
-def scan_all(arrays: Sequence[Array]) -> list[tuple[int, bool]]:
-    """For each array, a digest of its elements in C order, and whether one of them is a NaN."""
+def scan_all(arrays: Sequence[Array], offsets: Sequence[int] = ()) -> list[tuple[int, bool]]:
+    """For each array, a digest of its elements in C order, and whether one of them is a NaN.
+
+    With `offsets`, each begins at that byte of a longer one.
+    """
     alike: defaultdict[tuple[Any, str, int, int], list[tuple[int, Any]]] = defaultdict(list)
     for index, array in enumerate(arrays):
         flat = as_bits(array).reshape(-1)
         length = _BATCH_BYTES // flat.itemsize
         for start in range(0, len(flat), length):
             piece = flat[start : start + length]
-            kind = piece.device, array.dtype.name, start * flat.itemsize, piece.nbytes
+            offset = start * flat.itemsize + (offsets[index] if offsets else 0)
+            kind = piece.device, array.dtype.name, offset, piece.nbytes
             alike[kind].append((index, piece))
     started = []
     for (_, dtype, offset, nbytes), members in alike.items():

@@ -42,9 +42,12 @@ class Means:
 
     def in_turn(self, parameters: list[Tensor]) -> Iterator[Tensor]:
         """Yields each parameter's gradient, in memory that the next one overwrites."""
-        longest = max((self._sum(each).nbytes for each in parameters), default=0)
+        longest = max((self._sum(x).nbytes for x in parameters if x in self._sums), default=0)
         memory = empty_tensor((longest,), np.dtype(np.uint8))
         for each in parameters:
+            if each in self._on_device:
+                yield self._on_device[each].to(gradient_dtype(each), copy=True)
+                continue
             dtype = self._sums[each][0].dtype.to_real()
             yield self._gradient(each, memory[: self._sum(each).nbytes].view(dtype))
 

@@ -13,6 +13,7 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 
 from samestep.core.errors import UsageError
+from samestep.device.arrays import copy_of
 from samestep.state.torch.packed import Packed
 from samestep.torch.inventory import Names
 from samestep.torch.sharded.first_state import FirstState
@@ -111,4 +112,4 @@ def _plain_parameters(model: nn.Module) -> list[Tensor]:
 
 def _bits(values: object) -> object:
     packed = Packed.of({"values": values})
-    return packed.form, [each.tobytes() for each in packed.arrays.values()]
+    return packed.form, [copy_of(each, device=False).tobytes() for each in packed.arrays.values()]

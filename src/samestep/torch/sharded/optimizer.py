@@ -6,7 +6,7 @@ not given, gets a whole gradient as in any job.
 
 import math
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, closing, contextmanager, nullcontext
 from functools import partial
 from typing import Any
 
@@ -16,6 +16,7 @@ from torch.optim import Optimizer
 
 from samestep.core.errors import UsageError
 from samestep.core.shards.cut import LONGEST
+from samestep.device import cuda
 from samestep.state.state import State
 from samestep.state.tensors import parameters_of
 from samestep.system.kept import kept_pages
@@ -23,6 +24,7 @@ from samestep.torch.buckets import Reentry, two_gradients
 from samestep.torch.outcome import PendingUpdate
 from samestep.torch.sharded import absent, parameters
 from samestep.torch.sharded.courier import LEAST_BYTES, Courier
+from samestep.torch.sharded.ferry import Ferry
 from samestep.torch.sharded.first_state import FirstState
 from samestep.torch.sharded.independence import require_independence
 from samestep.torch.sharded.known import KnownUpdate, known_class
@@ -34,6 +36,7 @@ from samestep.torch.shared import aliases
 from samestep.torch.shared.clipping import norm_of
 from samestep.torch.shared.rules import is_bare
 from samestep.worker.body.run import BodyRun
+from samestep.worker.session import session
 from samestep.worker.sharded.holder import OnAnyThread, Piece
 from samestep.worker.sharded.sharded import Link, Sharded
 from samestep.worker.step import Part, Step
@@ -54,9 +57,6 @@ class ShardedOptimizer:
         self._norm, self._factor = 0.0, 1.0  # Of the last run.
         self._first = parameters.Parameters(model, optimizers)
         self.names = names = self._first.names
-        for name, each in model.named_parameters():
-            if not each.is_cpu:
-                raise UsageError(f"shard=True is for the CPU, and {name!r} is on {each.device}")
         if not names:
             raise UsageError("with shard=True, the optimizer must have parameters of the model")
         readers = {x: read for x, read in take_readers(optimizers).items() if x in names}
@@ -106,7 +106,9 @@ class ShardedOptimizer:
         wanted = self._largest + max(self._largest, _LAYER_BYTES) + _LAYER_BYTES
         self._kept = min(wanted, Link.of(self.sharded).kept)
         most = max(self._kept - self._largest - _LAYER_BYTES, _LAYER_BYTES)
-        with Courier(most, run.awaiting_courier) as self._courier:
+        self._ferry = Ferry(session().pool) if any(map(cuda.holds, self.names)) else None
+        closing_ferry = closing(self._ferry) if self._ferry else nullcontext()
+        with closing_ferry, Courier(most, run.awaiting_courier) as self._courier:
             run.before_wait = self._courier.await_work
             yield
 
@@ -126,7 +128,13 @@ class ShardedOptimizer:
                     raise two_gradients()
                 used.add(parameter)
                 gradient = gradient.detach().to_dense()  # If the first is kept, this is not alone.
-                if gradient.nbytes >= LEAST_BYTES and aliases.is_alone(gradient):
+                if self._ferry and cuda.holds(parameter):
+                    flat = parameters.in_memory_order(gradient, parameter)
+                    give = partial(self.sharded.contribute, part, self.names[parameter])
+                    for at in range(0, len(flat), LONGEST):
+                        window = flat[at : at + LONGEST] * weight
+                        self._ferry.add(window, partial(give, start=at), courier)
+                elif gradient.nbytes >= LEAST_BYTES and aliases.is_alone(gradient):
                     # It is scaled here, since another thread may not flush to zero as this does.
                     scaled = gradient if weight == 1 else gradient.mul_(weight)
                     courier.carry(self._windows(part, parameter, scaled, 1), scaled.nbytes)
@@ -151,6 +159,8 @@ class ShardedOptimizer:
             yield
             for each in self.names:
                 take(each)
+        if self._ferry:
+            self._ferry.flush(courier)
         if courier.is_idle:
             courier.finish()  # It may have failed.
             self.sharded.finish(part)

@@ -14,6 +14,7 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 
 from samestep.core.errors import UsageError
+from samestep.device import cuda
 from samestep.state.tensors import parameters_of, view_of
 from samestep.torch.buckets import gradient_dtype
 from samestep.torch.inventory import Names
@@ -89,6 +90,8 @@ def _slowest_first(parameter: Tensor) -> list[int]:
 def _fault(parameter: Tensor) -> str | None:
     if type(parameter.data) is not Tensor or parameter.layout is not torch.strided:
         return "is not a plain dense tensor"
+    if not (parameter.is_cpu or cuda.holds(parameter)):
+        return f"is on {parameter.device}, and not in CUDA or CPU memory"
     if parameter.dtype not in _DTYPES:
         return f"is {parameter.dtype}. Use bfloat16, float32 or float64"
     if gradient_dtype(parameter) != parameter.dtype:

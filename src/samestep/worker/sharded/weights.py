@@ -1,4 +1,7 @@
-"""The program's weights, as the pieces see them. Each is looked up by name whenever it is used."""
+"""The program's weights, as the pieces see them. Each is looked up by name whenever it is used.
+
+They may lie on a device. The pieces are still kept and updated on the host.
+"""
 
 from bisect import bisect_right
 from collections.abc import Collection, Iterator, Mapping
@@ -14,7 +17,8 @@ from samestep.core.errors import UsageError
 from samestep.core.reduce import arithmetic
 from samestep.core.shards.cut import Segment, Tensor, cut, length
 from samestep.core.shards.specs import Specs
-from samestep.device.arrays import on_device
+from samestep.device.arrays import copy, on_device
+from samestep.device.scan import scan_all
 from samestep.state.bulk import on_threads
 from samestep.state.tree import Flattener
 from samestep.transport.memory import Bytes
@@ -72,22 +76,27 @@ class Weights:
 
     def read(self, piece: int, out: NDArray[Any]) -> None:
         for each in self.pieces[piece]:
-            out[each.in_piece] = self._flat(each.tensor)[each.start : each.stop]
+            copy(out[each.in_piece], self._flat(each.tensor)[each.start : each.stop])
 
     def write(self, piece: int, data: Bytes) -> None:
         values = data.view(self.dtypes[piece])
         for each in self.pieces[piece]:
             target = self._flat(each.tensor)[each.start : each.stop]
-            arithmetic.copy(target.view(np.uint8), values[each.in_piece].view(np.uint8))
+            write = copy if on_device(target) else arithmetic.copy
+            write(target.view(np.uint8), values[each.in_piece].view(np.uint8))
 
     def digests(self) -> dict[str, int]:
         """The commit replaces the weights, so a later check would miss that ranks had differed."""
         flat = list(map(self._flat, range(len(self.tensors))))
+        values = {x: flat[x.tensor][x.start : x.stop] for x in chain(*self.pieces)}
+        if away := {each: x for each, x in values.items() if on_device(x)}:
+            found = scan_all([*away.values()], [x.start * y.itemsize for x, y in away.items()])
+            self._digested |= {each: x for each, (x, _) in zip(away, found, strict=True)}
 
         def digest(each: Segment) -> None:
-            self._digested[each] = _digest(each, flat[each.tensor][each.start : each.stop])
+            self._digested[each] = _digest(each, values[each])
 
-        on_threads(digest, list(chain(*self.pieces)), sum(each.nbytes for each in flat))
+        on_threads(digest, [x for x in values if x not in away], sum(x.nbytes for x in flat))
         sums = (sum(self._digested[x] for _, x in own) % 2**64 for own in self._segments)
         return dict(zip(self.indexes, sums, strict=True))
 
@@ -104,7 +113,7 @@ class Weights:
         """Raises `UsageError` unless each has memory of its own, which a restore fills."""
         flattener = Flattener()
         flattener.flatten(state, "")
-        arrays = (x for x in flattener.arrays.values() if _has_no_gaps(x) and not on_device(x))
+        arrays = (x for x in flattener.arrays.values() if _has_no_gaps(x))
         saved = sorted(map(byte_bounds, arrays))
         reach = [0, *accumulate((end for _, end in saved), max)]
         named = ((index, each.name) for index, each in enumerate(self.tensors) if each.size)
