@@ -235,6 +235,8 @@ class ShardedWorker(LendingWorker):
 
 
 class ShardDisk(BlockDisk):
+    has_room = None  # Unless a story says, most machines have a disk of their own.
+
     def put(self, step, pieces, plan, then):
         def write(job):
             store = STORE.in_edition(plan.edition)
@@ -246,6 +248,14 @@ class ShardDisk(BlockDisk):
             room = context.pieces.budget.batch
             require(sum(map(len, pieces)) <= room, "a save holds more pieces than can be copied")
         self._write(Saved(0, step, 0), write, lambda saved: then(tuple(blocks), saved.error))
+
+    def set_aside(self, pieces, then):
+        def copy():
+            has_room = self._agent.machine.id % 8 if self.has_room is None else self.has_room
+            self.world.events["batch set aside"] += bool(has_room)
+            then([each.copy() for each in pieces] if has_room else None)
+
+        self.after(self.world.duration(0.02), copy)
 
     def listing(self, step, digest, then):
         def add_pieces(found):

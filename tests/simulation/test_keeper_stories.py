@@ -5,9 +5,9 @@ from .donors import CountingJob
 from .world import World
 
 
-def new_job(workers, *, steps, compute_s, every_s):
+def new_job(workers, *, steps, compute_s, every_s, slots=None):
     policy = Policy(len(workers), checkpoint_every_s=every_s, self_test=False)
-    layout = {"coordinators": 1, "workers": workers, "steps": steps, "slots": None}
+    layout = {"coordinators": 1, "workers": workers, "steps": steps, "slots": slots}
     job = CountingJob(World(0), policy=policy, compute_s=compute_s, **layout)
     job.mark, job.source_shows_mark, job.is_cheap = (0, steps + 1), False, True
     job.strike_near_mark = job.strike_in_replay = lambda worker: None

@@ -59,10 +59,11 @@ def test_churn_puts_a_checkpoint_off_by_half_its_period_at_most(seed, notice_s):
 
 
 @pytest.mark.slow
+@pytest.mark.parametrize("notice_s", [0, 0.3])
 @pytest.mark.parametrize("seed", range(2))
-def test_so_does_the_loss_of_a_tenth_of_the_pool_in_each_step(seed):
+def test_so_does_the_loss_of_a_tenth_of_the_pool_in_each_step(seed, notice_s):
     with in_blocks():
-        assert max(waits_under_churn(seed, 1, 0, period_s=16)) < 1.5 * 16
+        assert max(waits_under_churn(seed, 1, notice_s, period_s=16)) < 1.5 * 16
 
 
 @pytest.mark.slow

@@ -140,11 +140,11 @@ def test_a_slow_write_saves_the_pieces_of_its_own_step():
         update_pieces_while_their_write_hangs()
 
 
-def save_with_little_memory(hung_s):
+def save_with_little_memory(hung_s, *, has_room=False):
     """Returns how many pieces the update had to copy."""
     job = begin(0, 1, copies=1, memory=10_000)
     (agent,), history = job.agents(), job.referee.history
-    agent.disk.hung_until = job.world.now + hung_s
+    agent.disk.hung_until, agent.disk.has_room = job.world.now + hung_s, has_room
     job.ledger.leaders()[0].leader.term.checkpoint_schedule.hasten()
     assert job.world.run(120, job.ended) and job.referee.ending.code is Exit.FINISHED
     assert (3 in history.checkpoints) == (hung_s < 1) and len(history.recent_views) == 1
@@ -154,7 +154,7 @@ def save_with_little_memory(hung_s):
 def test_a_machine_short_of_memory_waits_for_its_save_or_gives_it_up():
     assert save_with_little_memory(0.5) <= 1
     assert save_with_little_memory(2.5) <= 1
-    bug = plant(PieceSaving.advance, "self.batch", "1e9")
+    bug = plant(PieceSaving._take_batch, "self.batch", "1e9")
     with bug, pytest.raises(Violation, match="more pieces than can be copied"):
         save_with_little_memory(0.5)
 

@@ -100,3 +100,7 @@ def blames_the_first(odd_ranks, poll):
 def settles_a_step_early(settle, delivery, step, owing, _final):
     step = min(step + 1, delivery._history.cursor)
     settle(delivery, step, owing, step)
+
+
+def takes_a_pause_for_news(apply, history, index, entry):
+    apply(history, index, replace(entry, paused=False) if hasattr(entry, "lasting") else entry)

@@ -14,6 +14,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
+from samestep.agent.aside import set_aside
 from samestep.agent.block_reads import BlockRead, BlockReads
 from samestep.agent.read_back import find_folder
 from samestep.agent.shelf import Shelf
@@ -223,6 +224,13 @@ class BackgroundDisk:
 
         self._saving_bytes = sum(len(each) for call in list(self._unput.values()) for each in call)
         self._write(0, step, work, lambda saved: then(tuple(blocks), saved.error))
+
+    def set_aside(self, pieces: list[Bytes], then: Callable[[list[Bytes] | None], None]) -> None:
+        def report(done: asyncio.Future[list[Bytes] | None]) -> None:
+            if not self._is_closed:
+                then(done.result())
+
+        on_a_thread(lambda: set_aside(self._own.parent, pieces)).add_done_callback(report)
 
     def save(self, order: SaveOrder, then: Callable[[Saved], None]) -> None:
         """Drops any earlier save that has yet to begin, so states cannot pile up on a slow disk."""

@@ -249,6 +249,9 @@ class Disk(Protocol):
     ) -> None:
         """Stores blocks for a later `save`. `then` gets their names, or an error."""
 
+    def set_aside(self, pieces: list[Bytes], then: Callable[[list[Bytes] | None], None]) -> None:
+        """`then` gets copies that lie on this machine's own disk, or None if it has no room."""
+
     def save(self, order: SaveOrder, then: Callable[[Saved], None]) -> None:
         """Calls `then` once this machine's part is durable, unless it turns out to have none."""
 

@@ -35,6 +35,7 @@ class Saved(Record, frozen=True):
     error: str = ""
     share: Share | None = None
     pieces: int = 0  # Of those that the file lists, as in `StateCheck`.
+    held_s: float = 0.0  # For about so long, the machine could not have voted on the step.
 
 
 def digest_of_pieces(pieces: Sequence[Block]) -> int:

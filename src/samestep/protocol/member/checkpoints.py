@@ -8,6 +8,8 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
+from msgspec.structs import replace
+
 from samestep.core.blocks import Block
 from samestep.core.entries import StateSource, View
 from samestep.core.listing import ALL
@@ -42,6 +44,7 @@ class _Request:
     lent: LentSaving | None = None
     is_saving: bool = False
     is_joining: bool = False
+    held_s: float = 0.0  # See `Saved`.
 
     @property
     def parts(self) -> list[PieceSaving | LentSaving]:
@@ -86,6 +89,8 @@ class CheckpointWriter:
 
     def _begin(self, view: View, step: int, transfer: StateTransfer) -> None:
         self.end_attempt()
+        if self._latest.pieces is not None:
+            self._latest.pieces.give_up()
         context, port, me = self._context, self._context.port, self._context.me
         directive = context.directive
         working, plan = among_contributors(view, directive.following), directive.plan
@@ -111,6 +116,8 @@ class CheckpointWriter:
 
     def advance(self) -> None:
         for part in self._latest.parts:
+            if part.holds_vote:
+                self._latest.held_s = self._context.port.now() - self._latest_at
             part.advance()
 
     def given(self, message: ShareGiven, state: Bytes | Loan) -> None:
@@ -191,7 +198,7 @@ class CheckpointWriter:
     def _written(self, saved: Saved) -> None:
         """An older save can end later than a newer one."""
         if (saved.view, saved.step) == (self._latest.view, self._latest.step):
-            self._heartbeats.report_saved(saved)
+            self._heartbeats.report_saved(replace(saved, held_s=self._latest.held_s))
 
     def review_pieces(self) -> None:
         """Call once a new view has placed them."""

@@ -27,10 +27,11 @@ from samestep.core.errors import Exit
 from samestep.core.listing import LOOSE
 from samestep.core.messages.agents import Heartbeat
 from samestep.core.messages.saving import WENT_ON, Join, Saved, SavePlan
+from samestep.core.shards.placement import holders
 from samestep.protocol import unsaved
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History
-from samestep.protocol.layout import checkpoint_sharers, checkpoint_writers
+from samestep.protocol.layout import checkpoint_sharers, checkpoint_writers, placement_of
 from samestep.protocol.leader.checkpoints.period import Period
 from samestep.protocol.leader.checkpoints.shares import LEFT, Joining, different_files
 from samestep.protocol.retention import File
@@ -63,6 +64,7 @@ class CheckpointSchedule:
         self._carried = False  # Whether that view has ended, so that its writers may be gone.
         self._recorded: set[int] = set()  # The steps that were saved under this leader.
         self._answered: tuple[int, int] | None = None  # The view and step of the last that was.
+        self._began_at = 0.0
         self._tried_at, self._put_off = 0.0, (-1, 0.0)
         self._took_s = 0.0  # How long the last one took, beyond its step's compute. Not step 0's.
         self._failing_since = 0.0  # When the first of the tries began, if the latest have failed.
@@ -117,7 +119,7 @@ class CheckpointSchedule:
     def end_pause(self, date: float) -> None:
         self.pauses_at = None
         if self.step == self._history.cursor and self._asked and self._pause_s is None:
-            self._pause_s = abs(date - self._tried_at)
+            self._pause_s = abs(date - self._began_at)
 
     def hasten(self) -> None:
         """Makes the next checkpoint due at once."""
@@ -135,7 +137,7 @@ class CheckpointSchedule:
         edition = history.length if 0 < step < history.cursor else 0
         base = max(((at, each.digest) for at, each in kept.items() if at < step), default=None)
         self.plan = SavePlan(not self._unsplit, base, edition, self._skipped)
-        self.joining = Joining(date)
+        self.joining, self._began_at = Joining(date), date
 
     def insist(
         self,
@@ -265,6 +267,11 @@ class CheckpointSchedule:
             agent: _vouched(x, draft) for agent, x in latest if x and (x.view, x.step) == request
         }
         self.joining.hear(reports, date)
+        if self._is_left(self.step) and not self.essential:
+            self.joining.wait(date)
+        if self._carried and self._lacks_pieces(asked, able):
+            self._fail_split(LEFT)
+            return None
         able = able if self.joining.has_begun else members
         writers = [each for each in checkpoint_writers(asked, self.plan.skipped) if each.id in able]
         writers.sort(key=lambda each: each.id not in members)
@@ -284,7 +291,7 @@ class CheckpointSchedule:
         is_patient = self._history.runs.outlasts_store
         if answers and not digests and self.essential and is_patient:
             self.trouble = answers[0].error
-            if abs(date - self._tried_at) >= min(_RETRY_S, policy.deadline_s):
+            if abs(date - self._began_at) >= min(_RETRY_S, policy.deadline_s):
                 self._setback = f"the checkpoint of step {self.step} was not saved: {self.trouble}"
             return None
         step, self.step = self.step, None
@@ -295,7 +302,7 @@ class CheckpointSchedule:
                 "Every commit is safe. Mend that, and run the same command again.",
             )
         if answers and not digests:
-            self._failing_since = self._failing_since or self._tried_at
+            self._failing_since = self._failing_since or self._began_at
             self.trouble, self._skipped = answers[0].error, self.plan.skipped + len(writers)
             if abs(date - self._failing_since) >= unsaved.UNSAVED_S and not is_patient:
                 raise unsaved.cannot_save("a checkpoint", answers[0].error)
@@ -308,9 +315,10 @@ class CheckpointSchedule:
             self._setbacks * bool(self._unsplit),
             max(self._unsplit - 1, 0),
         )
-        self._took_s = abs(date - self._tried_at) - self._history.step_s if step else 0.0
-        if step and not (self._carried or self.essential):
-            self.period.note_save(self._pause_s or 0.0, abs(date - self._tried_at))
+        self._took_s = abs(date - self._began_at) - self._history.step_s if step else 0.0
+        if step and not self.essential:
+            held_s = max(each.held_s for each in reports.values()) * (not self._carried)
+            self.period.note_save(self._pause_s or 0.0, held_s, abs(date - self._began_at))
         old, self._answered = self._history.checkpoints.get(step) or draft, request
         self._written = replace(
             draft,
@@ -326,18 +334,30 @@ class CheckpointSchedule:
     def _judge_split(
         self, reports: Mapping[int, Saved], sharers: list[int], policy: Policy, date: float
     ) -> None:
-        """A cause that stays, such as one machine's mount, spoils ever fewer of the tries."""
         if why := self.joining.failure(reports, sharers, policy.deadline_s, date):
-            self._setback = f"the checkpoint of step {self.step} was not saved in shares: {why}"
-            is_sharded = self._history.sharding is not None
-            # A writer that fetches every piece is still less likely to see the end of its view.
-            if not (is_sharded and self._carried and why in (LEFT, WENT_ON)):
-                lasting = self._setbacks - _SHARDED_RETRIES * is_sharded
-                self._unsplit = 4**lasting if lasting >= 0 else 0
-                self._setbacks += 1
-            self.joining.has_failed = True
-            if not self.essential:  # Otherwise the step must stay open until the view has ended.
-                self.step, self._tried_at = None, -inf
+            self._fail_split(why)
+
+    def _lacks_pieces(self, asked: View, able: Container[int]) -> bool:
+        """Whether an owner has gone with its share. The next try need not wait for the others'."""
+        sharding = self._history.sharding
+        if not (sharding and asked.shared and self.plan.split) or self.joining.has_failed:
+            return False
+        owners = {asked.machines[places[0]] for places in holders(placement_of(asked, sharding))}
+        gone = (x.id for x in checkpoint_sharers(asked) if x in owners and x.id not in able)
+        return not all(map(self.joining.has_heard, gone))
+
+    def _fail_split(self, why: str) -> None:
+        """A cause that stays, such as one machine's mount, spoils ever fewer of the tries."""
+        self._setback = f"the checkpoint of step {self.step} was not saved in shares: {why}"
+        is_sharded = self._history.sharding is not None
+        # A writer that fetches every piece is still less likely to see the end of its view.
+        if not (is_sharded and self._carried and why in (LEFT, WENT_ON)):
+            lasting = self._setbacks - _SHARDED_RETRIES * is_sharded
+            self._unsplit = 4**lasting if lasting >= 0 else 0
+            self._setbacks += 1
+        self.joining.has_failed = True
+        if not self.essential:  # Otherwise the step must stay open until the view has ended.
+            self.step, self._tried_at = None, -inf
 
     def _judge_silence(self, writers: list[Heartbeat | None], policy: Policy) -> None:
         """If no writer's disk moves a byte, the next machines get their turn, and twice as long."""
@@ -350,7 +370,7 @@ class CheckpointSchedule:
         self.trouble = f"the disks of {names} have written nothing for {limit_s:g} s"
         self._setback = f"the checkpoint of step {self.step} was not saved: {self.trouble}"
         self._skipped, self._silences = self._skipped + len(writers), self._silences + 1
-        self._failing_since = self._failing_since or self._tried_at
+        self._failing_since = self._failing_since or self._began_at
         if not self.essential:  # Otherwise the step must stay open until the view has ended.
             self.step, self._tried_at = None, -inf
 

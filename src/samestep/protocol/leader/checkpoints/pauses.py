@@ -57,6 +57,7 @@ class Pauses:
         """Call when all have voted."""
         if self._has_recorded:
             return None
+        self._cover.entrants.have_state()
         self._has_recorded, state = True, state_check(tally, self._term.history)
         return Compared(tally.step, state) if state else None
 

@@ -13,13 +13,14 @@ from samestep.protocol.history import History
 
 _FIRST_GUESS_S = 1800.0  # Of M. It counts as much as one loss that the job has had.
 _LEAST_COST_S = 0.25  # A store's requests cost money, however little time they take.
-_WRITING_COST = 0.05  # Of the time for which a save shares links and cores with a step.
+_WRITING_COST = 0.02  # Of the time for which a save shares links and cores with a step.
 _MEASURED_SAVES = 3
 
 
 class Period:
     def __init__(self, history: History) -> None:
         self.step_s = 0.0  # How long the last step took.
+        self.save_s = 0.0  # And the last save, until it was durable.
         self._history = history
         self._costs_s: deque[float] = deque(maxlen=_MEASURED_SAVES)
 
@@ -33,6 +34,7 @@ class Period:
         best_s = sqrt(2 * cost_s * between_s) - self.step_s / 2
         return min(max(best_s, 0.0), policy.checkpoint_every_s)
 
-    def note_save(self, pause_s: float, took_s: float) -> None:
-        """What a save takes beyond a step may have held that step's votes up."""
-        self._costs_s.append(pause_s + _WRITING_COST * took_s + max(took_s - self.step_s, 0.0))
+    def note_save(self, pause_s: float, held_s: float, took_s: float) -> None:
+        """See `Saved` for `held_s`."""
+        self._costs_s.append(pause_s + max(held_s - self.step_s, 0.0) + _WRITING_COST * took_s)
+        self.save_s = took_s

@@ -39,6 +39,13 @@ class Joining:
         """A small state is not split, and the leader learns that only from the answers."""
         return bool(self._shares)
 
+    def wait(self, date: float) -> None:
+        """No share is late while the step that it is written beside still runs."""
+        self._moved_at = date
+
+    def has_heard(self, agent: int) -> bool:
+        return agent in self._shares
+
     def hear(self, answers: Mapping[int, Saved], date: float) -> None:
         for agent, answer in answers.items():
             if answer.share and agent not in self._shares:

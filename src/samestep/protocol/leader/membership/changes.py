@@ -21,6 +21,7 @@ class Changes:
         self._has_recorded_parting = False
         self._heirs_are_ready = False  # Those that take the places of machines with notice.
         self._told_at: int | None = None  # The first step that began after it knew of those.
+        self._heard_at: int | None = None  # The step in which it first heard of a member's notice.
 
     def review_size(self) -> None:
         term = self._term
@@ -79,7 +80,10 @@ class Changes:
     def review_notices(self, elapsed_s: float, *, voted: bool) -> EndOfView | Relief | None:
         """Ends the view within a step if its leavers have no state, or would not see its end."""
         term, cover, step = self._term, self._cover, self._term.directive.step
-        departures.review(term)
+        has_notice = not term.roster.notices.keys().isdisjoint(term.members)
+        self._heard_at = (self._heard_at or step) if has_notice else None
+        timing = cover.lateness.usual_s, elapsed_s, step - (self._heard_at or step)
+        departures.review(term, works_s=departures.next_step_s(term, *timing))
         going = term.roster.going
         is_overdue = voted and elapsed_s > term.roster.policy.deadline_s
         if is_overdue and departures.calls_off_save(term):

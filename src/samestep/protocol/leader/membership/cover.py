@@ -112,8 +112,11 @@ class Cover:
             working = self._level(step, stay) | self._entering(view.behind if is_new else ())
             working |= self._returning if view.committed else set()
             late = view.behind, stay, self._short_of_workers()
-            self._relieve([each for each in chain(*late) if each not in working])
-            if not set(view.behind) <= {*self.following, *working}:
+            # If too few would be at work, those stay that can enter now. Then others may still go.
+            ready = self._joining(view.behind) | self._level(step, ())
+            idle = [each for each in chain(*late) if each not in working]
+            self._relieve(sorted(idle, key=ready.__contains__))
+            if not set(view.behind) <= {*self.following, *working, *ready}:
                 self.roles.recall(self.following)
                 self.need_all(step)
         if not view.shards:

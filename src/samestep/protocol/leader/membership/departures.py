@@ -8,6 +8,7 @@
     one of a pool that has no spare        after a few more steps, as far as its notice allows
     one of too few, or has the last state  when the job has saved, as for a stop
 
+With `balance`, a pool first runs a few more steps if the notice allows, and saves each.
 After that save a pool waits for machines, a job with enough spares goes on, and any other halts.
 A pool calls the save off once it is needless, since it would otherwise wait out any outage.
 A machine that has left the view stays while another is fetching from it, until a checkpoint in
@@ -24,7 +25,7 @@ from math import inf
 
 from samestep.core.entries import StateSource, View
 from samestep.core.errors import DEPARTURE, Cause, Exit
-from samestep.core.messages.agents import ExitOrder, Heartbeat
+from samestep.core.messages.agents import Action, ExitOrder, Heartbeat
 from samestep.core.shards.placement import copies_within, holders
 from samestep.protocol.layout import contributors, placement_of
 from samestep.protocol.leader.recovery.carried import is_needed_by_all, moves_keeper
@@ -36,12 +37,16 @@ _PASS_STEPS = 0.1
 WAITING_STEPS = 2  # With notice for so many more steps, it waits for a better moment.
 WORKING_STEPS = 1.25  # So many will do for one that works on, if others could cover for it.
 _UNKNOWN_RATE = 100e6  # Bytes a second, on links that no step has measured.
+_MOST_RATE = 500e6  # An agent moves no more, however fast its link is.
 _RESCUE_SLACK = 3  # Last copies share the links with a step, and to lose one costs a replay.
 _FURTHER_STEPS = 3  # So `drain` returns soon, however long a notice it was given.
 
 
-def review(term: Term) -> None:
-    """Says which members the next view is to leave out, or asks for a save."""
+def review(term: Term, *, works_s: float = inf) -> None:
+    """Says which members the next view is to leave out, or asks for a save.
+
+    It takes `works_s` to end this step and another. See `next_step_s`.
+    """
     roster = term.roster
     leaving = roster.notices.keys() & term.members.keys()
     term.saved_for &= leaving
@@ -49,13 +54,30 @@ def review(term: Term) -> None:
         roster.going = set(term.saved_for)
         return
     is_enough = has_enough_without(term, leaving)
-    heard = term.member_heartbeats
+    heard, now = term.member_heartbeats, term.port.now()
     if all(each.holds is None for each in heard) and (is_enough or roster.policy.pool):
         term.saved_for = leaving  # There is nothing to save.
+    elif not is_enough and min(map(roster.notices.__getitem__, leaving)) > now + works_s:
+        term.checkpoint_schedule.hasten()  # So each step that the notice allows is saved.
+        leaving = set()
     elif not (is_enough and _keeps_state(term, leaving)):
         term.stop_requested = term.saves_for_notice = True
     ends = term.directive.step == term.history.limit or any(each.loop.left for each in heard)
     roster.going = set(term.saved_for) if term.stop_requested or ends else leaving
+
+
+def next_step_s(term: Term, step_s: float, elapsed_s: float, further_steps: int) -> float:
+    """How long a notice must be for a pool that it would stop to run another step first."""
+    directive, step_s = (
+        term.directive,
+        step_s and max(step_s, term.checkpoint_schedule.period.step_s),
+    )
+    is_new = directive.action is Action.RUN and not directive.replayed
+    may_work = term.roster.policy.pool and term.balances and further_steps < _FURTHER_STEPS
+    if not (step_s and is_new and may_work):
+        return inf
+    next_s = max(step_s, term.checkpoint_schedule.period.save_s)
+    return max(step_s - elapsed_s, 0.0) + next_s + _hand_over_s(term, step_s)
 
 
 def calls_off_save(term: Term) -> bool:
@@ -114,7 +136,8 @@ def outlasts_notice(term: Term, step_s: float, elapsed_s: float) -> bool:
     after_s = _hand_over_s(term, step_s)
     if term.history.sharding and not _last_part(term):
         # It has only its pass left, and the others would compute the whole step again.
-        after_s = max(_PASS_STEPS * step_s, term.roster.policy.heartbeat_s)
+        is_over = 0 < step_s <= elapsed_s  # The step may end at any moment.
+        after_s = max(_PASS_STEPS * step_s * (not is_over), term.roster.policy.heartbeat_s)
     return left_s < max(step_s - elapsed_s, 0.0) + after_s
 
 
@@ -208,7 +231,10 @@ def _notice_s(term: Term, but: tuple[int, ...] = ()) -> float:
 
 
 def _hand_over_s(term: Term, step_s: float) -> float:
-    footprint, rate = term.history.footprint, term.pace.links.usual_rate or _UNKNOWN_RATE
+    footprint, rate = (
+        term.history.footprint,
+        min(term.pace.links.usual_rate, _MOST_RATE) or _UNKNOWN_RATE,
+    )
     rescue_s = _RESCUE_SLACK * _last_part(term) * footprint.state / rate if footprint else 0.0
     return max(_HAND_OVER_STEPS * step_s, term.roster.policy.heartbeat_s) + rescue_s
 

@@ -75,6 +75,10 @@ class Entrants:
             self.donors[machine.id] = near[turns[machine.zone] % len(near)].id
             turns[machine.zone] += 1
 
+    def have_state(self) -> None:
+        """They have got it before the slots are dealt, so only their proofs are left."""
+        self.shares = dict.fromkeys(self.shares, 1.0)
+
     def counts(
         self, slots: int, paced: Sequence[int], sides: Sequence[Sequence[int]]
     ) -> tuple[int, ...] | None:

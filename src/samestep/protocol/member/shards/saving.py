@@ -1,9 +1,10 @@
 """Makes pieces durable, as blocks of a checkpoint.
 
 Those that the machine holds are written from where they lie, and until then an update makes a copy.
-So they go in batches that it has room to copy. A machine that writes the whole checkpoint fetches
+So they go in batches that it has room to copy. Meanwhile it sets the later batches aside on its own
+disk, so that no step waits for a slow store. A machine that writes the whole checkpoint fetches
 the others, a few at a time. Pieces last only until the commit, so its vote waits for those that it
-has yet to begin on, unless its disk holds them up.
+has yet to begin on, unless its disks hold them up.
 """
 
 from bisect import bisect_right
@@ -64,7 +65,8 @@ class PieceSaving:
         self.batch = least_batch(least_memory(context.view.machines))
         if context.pieces.specs or context.directive.budget:
             self.batch = context.pieces.budget.batch
-        self._is_writing_own = False
+        self._is_writing_own, self._may_set_aside = False, True
+        self._aside: deque[dict[int, Held]] = deque()  # Batches that no update can change.
         self._moved, self._fail, self._plan = moved, fail, context.directive.plan
         self._is_sole = len(holders_of(context.pieces.placement, 0)) == 1
         self._moved_at, self._is_over = context.port.now(), not wanted
@@ -86,12 +88,11 @@ class PieceSaving:
             return
         if self._writing and not self._fetching and self.holds_vote:
             context.note_progress()  # That wait has a limit of its own, and no retry would end it.
-        if self._own and pieces.held.keys() >= self._own and not self._is_writing_own:
-            order = sorted(self._own)
-            sizes = list(accumulate(len(pieces.held[piece].data) for piece in order))
-            own = {x: pieces.held[x] for x in order[: max(bisect_right(sizes, self.batch), 1)]}
-            self._own, self._is_writing_own = self._own - own.keys(), True
+        if not self._is_writing_own and (own := self._next_batch()):
+            self._is_writing_own = True
             self._put({piece: held.data for piece, held in own.items()}, list(own.values()))
+        if self._may_set_aside and (own := self._take_batch()):
+            self._set_aside(own)
         while self._foreign and self._fetching + self._writing < moves.AT_ONCE:
             assert pieces.placement is not None and context.view is not None
             label = Label(moves.TO_SAVE, self._step, self._foreign.popleft())
@@ -109,6 +110,40 @@ class PieceSaving:
         """The step is the same, and so are the pieces that this machine still has."""
         if self._foreign or self._fetching or self._own - self._context.pieces.held.keys():
             self._end(WENT_ON)
+
+    def give_up(self) -> None:
+        self._end(WENT_ON)
+
+    def _take_batch(self) -> dict[int, Held]:
+        """Each of its pieces gets a reader. It is empty until the machine has all that are left."""
+        held, order = self._context.pieces.held, sorted(self._own)
+        if not held.keys() >= self._own:
+            return {}
+        sizes = list(accumulate(len(held[piece].data) for piece in order))
+        batch = {x: held[x] for x in order[: max(bisect_right(sizes, self.batch), 1)]}
+        self._own -= batch.keys()
+        for each in batch.values():
+            each.readers += 1
+        return batch
+
+    def _next_batch(self) -> dict[int, Held]:
+        """The newest is first, since it may still be in memory."""
+        return self._aside.pop() if self._aside else self._take_batch()
+
+    def _set_aside(self, batch: dict[int, Held]) -> None:
+        def copied(copies: list[Bytes] | None) -> None:
+            self._may_set_aside = copies is not None
+            if copies and any(each is batch for each in self._aside):
+                for (piece, held), copy in zip([*batch.items()], copies, strict=True):
+                    held.readers -= 1
+                    batch[piece] = Held(copy, held.block, readers=1)
+                self._moved_at = self._context.port.now()
+            self.advance()
+            self._moved()
+
+        self._may_set_aside = False
+        self._aside.append(batch)
+        self._context.port.disk.set_aside([each.data for each in batch.values()], copied)
 
     def _fetched(self, label: Label, data: Bytes) -> None:
         self._fetching -= 1
@@ -142,8 +177,6 @@ class PieceSaving:
             self._moved()
 
         context = self._context
-        for held in pinned:
-            held.readers += 1
         self._writing, self._moved_at = self._writing + 1, context.port.now()
         plan = self._plan if pinned else replace(self._plan, base=None)
         context.port.disk.put(self._step, list(pieces.values()), plan, written)
@@ -151,4 +184,7 @@ class PieceSaving:
     def _end(self, error: str) -> None:
         if not self._is_over:
             self._is_over = True
+            while self._aside:
+                for held in self._aside.pop().values():
+                    held.readers -= 1
             self._context.port.soon(partial(self._then, error))  # Not halfway into a new view.
