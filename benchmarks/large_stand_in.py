@@ -182,7 +182,7 @@ def arguments() -> Namespace:
     add("--gib", type=float, default=GIB, help="a machine's memory, at the target's size")
     add("--mbit", type=float, default=MBIT, help="a machine's link, at the target's size")
     add("--slow", type=float, default=1, help="the last machine's link, as a share of that")
-    add("--checkpoint-every", type=float, help="in the target's seconds. Else the pool chooses")
+    add("--checkpoint-every", type=float, default=300, help="the target's seconds. 0: as it likes")
     add("--events", type=event, nargs="+", default=[], help="they need --copies of 2 or more")
     add("--log", type=Path, help="keep the job's output in this file")
     add("--phases", type=Path, help="a folder for phases/report.py. Its cores are the whole host's")
