@@ -19,11 +19,12 @@ def test_pieces_come_from_the_checkpoint_and_not_from_a_cut_off_spare(copies):
         comes_to(job, 8)
         for agent in job.agents():
             agent.die()
-        others = [f"a{number}" for number in range(1, 3)] + ["spare"]
-        world.cut([link for x in others for link in (("a0", x), (x, "a0"))], 10**6)
         job.start_agents()
         assert world.run(30, lambda: history.view.source is StateSource.CHECKPOINT)
         assert world.run(30, lambda: job.agents()[0].member.context.pieces.stock)
+        others = [f"a{number}" for number in range(1, 3)] + ["spare"]
+        world.cut([link for x in others for link in (("a0", x), (x, "a0"))], 10**6)
+        job.agents()[0].local_workers[0].crash()  # It is left with pieces, and nothing else.
         for agent in job.agents()[1:]:
             agent.die()
         job.homes["spare"] = type(home := job.homes["a0"])("spare", 1, files=home.files)
