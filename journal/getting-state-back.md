@@ -54,3 +54,13 @@ Pages cost the real machines four times as much as this host, and the change has
 
 No setting makes it rare, and the best gain about three points, which is within the noise of ten seeds. By arithmetic even perfect circles would lose a piece in two of three halvings. So the mending stays as it was, and the loss had to become cheaper.
 Machines that go back to a checkpoint now sit in circles again, since they have nothing to keep. That gives them even loads just when they are fewest.
+
+## A lost piece from the checkpoint of its step
+
+A job that lacked one piece went back as if it had lost everything: all workers started again, and replayed at least a step to prove themselves. That held even if the present step was saved, and even for a second loss while a resume was still reading.
+
+Now, if every machine can read the present step's checkpoint, the view stays live and names that file. Owners read only the pieces that nobody has, beside the step.
+No proof is lost, since no worker is restored: the blocks are named by the digests that the holders compared when they were saved. A block that is damaged ends the view, and the job goes back as before.
+
+In the simulator, a resume that lost a machine while it read kept all its workers, where those of later ranks had started again. On real processes, a machine with the only copies costs no replay in a saved step.
+This helps only while the newest checkpoint is the present step's. With a store that takes longer than a step over a save, that is only during a resume.

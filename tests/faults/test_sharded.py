@@ -162,6 +162,19 @@ def test_a_lost_piece_comes_back_from_a_checkpoint(make, unbroken, tmp_path, is_
 
 
 @slow
+@pytest.mark.parametrize("balance", [None, True])
+def test_a_lost_piece_of_a_saved_step_costs_no_replay(make, unbroken, tmp_path, balance):
+    options = {"program": {"copies": 1, "balance": balance}, "checkpoint_dir": tmp_path / "shared"}
+    job = make(Sharded, machines=3, until=6, **options)
+    job.start().ends(Exit.STOPPED)
+    job.options["until"] = None
+    job.restart(job.parent_of(job.hold("computing", 6, 1).pid))
+    assert job.result() == unbroken()
+    assert job.went_back_to() == [5]  # That was the resume.
+    assert any(view.shards and view.shards.saved for view in job.ledger(View))
+
+
+@slow
 @pytest.mark.parametrize("is_shared", [False, True])
 def test_a_stopped_job_resumes_at_another_size(make, unbroken, tmp_path, is_shared):
     options = {"checkpoint_every": 0.01, "checkpoint_dir": folder_of(tmp_path, is_shared)}

@@ -84,6 +84,44 @@ def test_a_resume_reads_no_piece_before_its_machine_has_the_weights():
     assert had_weights and all(had_weights)
 
 
+def test_a_resume_keeps_its_workers_through_a_loss_while_it_reads():
+    def slowly(disk, step, digest, block, *rest):
+        disk.after(40 * (block.size == PIECE_BYTES), get, disk, step, digest, block, *rest)
+
+    get = ShardDisk.get
+    with patch.object(ShardDisk, "get", slowly):
+        job = restarted(6)
+        job.until(lambda: all(x.member.context.local_workers.holds for x in job.agents()))
+        job.take(int(job.history.view.machines[1].address.partition(":")[0][1:]))[0].die()
+        workers = [agent.local_workers[0] for agent in job.agents()]
+        job.reach(5)
+    assert workers == [agent.local_workers[0] for agent in job.agents()]
+
+
+def test_a_lost_piece_comes_from_the_checkpoint_of_its_step(reads):
+    job = saved_pool(9)
+    job.until(lambda: 2 in job.history.checkpoints)
+    assert job.history.cursor == 2
+    lost = [x for x in range(len(LENGTHS)) if {*copyset(job, x)} == {*copyset(job, 3)}]
+    for agent in job.take(*copyset(job, 3)):
+        agent.die()
+    job.reach(4)
+    assert all(each.source is StateSource.LIVE for each in [*job.history.recent_views][1:])
+    assert len(reads) == len(lost) and len(job.faults) == 1
+
+
+def test_a_lost_piece_whose_block_is_damaged_costs_only_a_replay():
+    job = saved_pool(9)
+    job.until(lambda: 2 in job.history.checkpoints)
+    for name in [each for each in job.keeper.folder if "/blocks/" in each and ".2." in each]:
+        job.keeper.harmed.add(name.partition("/blocks/")[2][:32])
+        job.keeper.folder[name] = None
+    for agent in job.take(*copyset(job, 3)):
+        agent.die()
+    job.reach(4)
+    assert any(each.start < 2 for each in [*job.history.recent_views][1:])
+
+
 class BusyAgent(SizedAgent):
     """A piece takes it `PIECE_S` to send, as if its pieces had the size that it declares."""
 

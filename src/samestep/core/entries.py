@@ -223,6 +223,7 @@ class Shards(Record, frozen=True):
     tensors: int  # As in `Sharding`.
     placement: Placement
     stock: tuple[Stock, ...]
+    saved: int = 0  # If a live state lacks some piece, the digest of its step's checkpoint.
 
 
 class View(Record, frozen=True, tag=2):

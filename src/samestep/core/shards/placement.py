@@ -24,9 +24,10 @@ def holders(placement: Placement) -> list[tuple[int, ...]]:
 
 
 def copies_within(view: View) -> Counter[int]:
-    """For each piece that must move, how many of the view's machines have it."""
+    """For each piece that must move, how many of the view's machines at work have it."""
     stock = view.shards.stock if view.shards else ()
-    return Counter(piece for x in stock if x.machine in view.machines for piece in x.pieces)
+    at_work = {each for each in view.machines if each.id not in view.behind}
+    return Counter(piece for each in stock if each.machine in at_work for piece in each.pieces)
 
 
 def place(

@@ -292,8 +292,9 @@ def _live_state(
     ]
     live = max(steps, default=-1)
     holders = [heartbeat for heartbeat in answers if heartbeat.holds == live]
-    if not shards.are_whole(history, live, heartbeats):
+    seated = [heartbeats[each.id] for each in machines]
+    if not (shards.are_whole(history, live, heartbeats) or shards.saved_as(history, live, seated)):
         return -1, []
-    if carried.must_go_back(history, policy, live, holders, [heartbeats[x.id] for x in machines]):
+    if carried.must_go_back(history, policy, live, holders, seated):
         return -1, []
     return live, [heartbeat.machine for heartbeat in holders]

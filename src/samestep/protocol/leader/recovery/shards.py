@@ -1,7 +1,7 @@
 """The leader's part in sharded state: whether every piece is still there, and where each goes."""
 
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -34,6 +34,19 @@ def are_whole(history: History, step: int, heartbeats: Mapping[int, Heartbeat]) 
     return len(set().union(*_stock(step, heartbeats).values())) == len(history.sharding.lengths)
 
 
+def saved_as(history: History, step: int, readers: Collection[Heartbeat]) -> int:
+    """The digest of this step's checkpoint, if all these machines can read it, or else 0.
+
+    Workers that have the step's state need only the pieces from it, which the ranks compared when
+    it was saved. So nobody starts again, and nothing is replayed.
+    """
+    known = history.checkpoints.get(step)
+    if not (known and known.state and readers) or step in history.outdated:
+        return 0
+    files = (x for x in known.files if all(x in y.files and not y.slow_disk for y in readers))
+    return next((digest for _, digest in files), 0)
+
+
 def placed(
     history: History,
     view: View,
@@ -46,13 +59,14 @@ def placed(
     if sharding is None or old is None or not view.start:
         return view
     # A spare with a bad link is only a last hope, and a checkpoint has every piece.
-    is_needed = view.source is StateSource.LIVE and not are_whole(history, view.start, near)
-    heartbeats = heard if is_needed else near
+    is_short = view.source is StateSource.LIVE and not are_whole(history, view.start, near)
+    machines = contributors(view, view.behind)
+    saved = saved_as(history, view.start, [heard[x.id] for x in machines]) if is_short else 0
+    heartbeats = heard if is_short and not saved else near
     cut, stock = (sharding.copies, sharding.lengths), _stock(view.start, heartbeats)
     before = placement_of(old, sharding)
     seats = _seats(history, view, heard)
     placement = place(seats, *cut, (before, contributors(old, old.behind)), stock)
-    machines = contributors(view, view.behind)
     placement = with_owners_for(history, placement, machines, speeds) if speeds else placement
     moving = {
         piece
@@ -69,7 +83,7 @@ def placed(
     lasting = set[int]().union(*(has for each, has in stock.items() if each not in going))
     stock |= {each: stock[each] - lasting for each in going}
     sources = (Stock(x, (*sorted(has & moving | left.get(x, set())),)) for x, has in stock.items())
-    shards = Shards(sharding.tensors, placement, tuple(each for each in sources if each.pieces))
+    shards = Shards(sharding.tensors, placement, tuple(x for x in sources if x.pieces), saved)
     return replace(view, shards=shards)
 
 

@@ -56,7 +56,8 @@ class Moves:
         self._stock = view.shards.stock if view.shards and is_start else ()
         self._copies = copies_within(view) if is_start else Counter()
         self._keepers = view.donors if view.source is StateSource.CHECKPOINT and is_start else ()
-        self._file = view.start, view.state_digest or 0
+        self._saved = view.shards.saved if view.shards and is_start else 0
+        self._file = view.start, self._saved or view.state_digest or 0
         self._stored: list[tuple[Block, int]] | None = None  # Empty while the listing is read.
         self._lent: set[Label] = set()  # Read only for a machine that lacks the file.
 
@@ -85,7 +86,7 @@ class Moves:
 
     def _has_file(self, machine: Machine) -> bool:
         is_keeper = machine in self._keepers or machine.id not in self._view.needy
-        return bool(self._keepers) and is_keeper
+        return bool(self._saved or (self._keepers and is_keeper))
 
     def _comes_by_owner(self, piece: int) -> bool:
         """A checkpoint on the machine's own disk is nearer, and so is a store for another zone."""
