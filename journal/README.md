@@ -100,6 +100,8 @@ Each file here records one design decision: the problem, the options with their 
 - [A refused resume changes nothing](refused-resume.md)
 - [Roles, dealings and changes: a lost machine should cost only its own work](roles-and-dealings.md)
 - [Dealing again within a step](dealing-again.md)
+- [Slots in lots](grain.md)
+- [The redesigns on real machines](real-machines.md)
 - [Changing the machines without a roll call](changes.md)
 - [A checkpoint that churn has made overdue](overdue-checkpoints.md)
 - [Running a pool from its store's URL](running-a-pool-from-its-url.md)

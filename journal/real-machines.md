@@ -7,3 +7,5 @@
 2. What share of its calm rate does a pool of 128 keep, when a machine goes every 20 s or every 5 s? One host holds 48 agents with tiny vectors, and has no links.
 
 The smallest clusters that answer are the targets' own.
+3. Do the new saves, losses and resumes hold at full size, in time and within 16 GiB? One host has a sixteenth of the model. A quarter of seed 21 asks that before a whole hour is spent, since it loses all machines early and comes back on 16.
+4. How many steps does the bad hour of seed 6 make, with a fixed pool's digests? And how fast are 15 machines?

@@ -26,11 +26,12 @@ def view_of(zones, workers=8):
     return View(1, machines, 0, StateSource.LIVE, None, (), (), (), "", 0)
 
 
-def sent(view, routing, slots, counts=(), following=()):
+def sent(view, routing, slots, counts=(), following=(), **dealt):
     spec, routes = Spec("", "grad", "sum", "float32", (1 << 21,), False, (), 0, slots), []
     for place in range(len(view.machines)):
         if place not in following:
-            plans = Plans(MachineLayout(view, place, slots, counts, following, routing.schedule))
+            layout = MachineLayout(view, place, slots, counts, following, routing.schedule, **dealt)
+            plans = Plans(layout)
             plans.follow(routing)
             routes.append(plans.plan(spec).routes)
     return traffic(routes)
@@ -75,8 +76,25 @@ def test_a_machine_with_a_further_subtree_adds_up_less(machines, following):
     assert max(loads(table, 63)) < 2.5
 
 
+@pytest.mark.parametrize(("machines", "following"), [(63, ()), (64, (5,))])
+def test_slots_in_lots_add_little_to_any_link(machines, following):
+    table = sent(view_of([""] * machines), Routing(), 512, (), following, grain=4)
+    assert max(loads(table, 63)) < 2.2
+
+
+def test_slots_in_lots_keep_waves_from_piling_up():
+    view, following = view_of([""] * 60, workers=4), (3, 20, 41, 42, 57)
+    waves = tuple((each,) for each in following[2:])
+    single, lots = (
+        loads(sent(view, Routing(Schedule(8)), 1024, (), following, waves=waves, grain=x), 55)
+        for x in (1, 4)
+    )
+    assert max(lots) < 0.7 * max(single)
+
+
+@pytest.mark.parametrize("grain", [1, 2, 8])
 @pytest.mark.parametrize("seed", range(40))
-def test_a_wave_takes_no_slot_from_a_machine_that_stays(seed):
+def test_a_wave_takes_no_slot_from_a_machine_that_stays(seed, grain):
     draw = random.Random(seed)
     size = draw.randint(2, 40)
     machines = view_of(draw.choices(["", "a", "b"][: draw.randint(1, 3)], k=size)).machines
@@ -86,7 +104,10 @@ def test_a_wave_takes_no_slot_from_a_machine_that_stays(seed):
         following = tuple(order[:gone])
         waves = next_waves(last, following) if held else ()
         last = replace(last, following=following, waves=waves)
-        table = shared_slots(sum(counts), machines, counts, following, Schedule(4), b"", waves)
+        given = () if grain == 2 else counts
+        table = shared_slots(
+            sum(counts), machines, given, following, Schedule(4), waves=waves, grain=grain
+        )
         assert sum(map(tree.size, table)) == sum(counts)
         assert tree.joined(span for spans in table for span in spans) == ((0, sum(counts)),)
         for place, spans in zip(sorted(order[gone:]), table, strict=True):

@@ -14,6 +14,7 @@ from samestep.core.messages.agents import Action, Findings, LayerSettings, Vote
 from samestep.core.messages.workers import Done, SlotClaim
 from samestep.core.reduce.arithmetic import checksum
 from samestep.protocol import shared_slots
+from samestep.protocol.leader.steps.pace import grain
 from samestep.protocol.leader.term import Term
 from samestep.protocol.member import assignments
 from samestep.protocol.member.directives import Directives
@@ -194,7 +195,8 @@ def simulate(world):
     policy = Policy(
         len(workers), machine_timeout_s=5, deadline_s=6, checkpoint_every_s=random.choice([3, 300])
     )
-    with shrunk(random), plain_program():
+    dear_vectors = patch.object(grain, "_OF_EXCHANGE", 1e9 * (len(workers) % 2))
+    with shrunk(random), plain_program(), dear_vectors:
         job = balancing(
             world,
             workers,

@@ -133,8 +133,10 @@ class MachineLayout:
         width: int = 0,
         dealing: int = 0,
         waves: tuple[tuple[int, ...], ...] = (),
+        grain: int = 1,
     ) -> None:
-        self.given = slots, counts, following, schedule, loads, survivor, width, dealing, waves
+        dealt = dealing, waves, grain
+        self.given = slots, counts, following, schedule, loads, survivor, width, *dealt
         self.dealing = dealing
         self.width = width  # If the job balances and is sharded, see `core.shards.budget`.
         self.survivor = survivor  # As in `View`, while that rank waits.
@@ -162,13 +164,13 @@ class MachineLayout:
             self.slots_by_place = [of_ranks(run) for run in ranks]
         else:
             self.slots_by_place = shared_slots(
-                slots, view.machines, counts, following, schedule, loads, waves, width
+                slots, view.machines, counts, following, schedule, loads, waves, width, grain
             )
         self.own_slots = self.slots_by_place[self.place]
         sizes = zip(self.slots_by_place, self.view.machines, strict=True)
         if counts is not None and waves:  # The runs that go on were told what held at first.
             first = frozenset(following).difference(*waves)
-            table = shared_slots(slots, view.machines, counts, first, schedule, loads)
+            table = shared_slots(slots, view.machines, counts, first, schedule, loads, grain=grain)
             sizes = zip(table, contributors(view, first), strict=True)
         # On a machine that is short of cores, the dealer may let some workers rest.
         self.all_work = all(tree.size(held) >= x.workers and not x.cores for held, x in sizes)

@@ -21,19 +21,20 @@ _MOST_COVERED = 1 / 3  # A zone covers for its own machines while no more of its
 
 
 def even_counts(
-    slots: int, machines: Sequence[Machine], sides: Sequence[Sequence[int]] = ()
+    slots: int, machines: Sequence[Machine], sides: Sequence[Sequence[int]] = (), grain: int = 1
 ) -> tuple[int, ...]:
     """Slots for each machine in proportion to its workers.
 
-    Those left over go one each to the first machines of the `sides`, which are teams. Each side
-    takes as many as leave it, and those after it, the fewest subtrees.
+    Those left over go a `grain` each to the first machines of the `sides`, which are teams. Each
+    side takes as many as leave it, and those after it, the fewest subtrees.
     """
-    return _in_proportion(slots, [machine.workers for machine in machines], sides)
+    return _in_proportion(slots, [machine.workers for machine in machines], sides, grain)
 
 
 def _in_proportion(
-    slots: int, weights: Sequence[int], sides: Sequence[Sequence[int]] = ()
+    slots: int, weights: Sequence[int], sides: Sequence[Sequence[int]] = (), grain: int = 1
 ) -> tuple[int, ...]:
+    slots, rest = divmod(slots, grain)
     whole = sum(weights)
     counts = [slots * weight // whole for weight in weights]
     over, later = slots - sum(counts), len(counts)
@@ -44,7 +45,8 @@ def _in_proportion(
         for place in side[: total - held]:
             counts[place] += 1
         over, slots = over - (total - held), slots - total
-    return tuple(counts)
+    least = min(range(len(counts)), key=lambda place: (counts[place] + 1) / (weights[place] + 0.01))
+    return tuple(grain * count + rest * (place == least) for place, count in enumerate(counts))
 
 
 def shared_slots(
@@ -56,20 +58,28 @@ def shared_slots(
     loads: bytes = b"",
     waves: Sequence[Collection[int]] = (),
     width: int = 0,
+    grain: int = 1,
 ) -> list[Spans]:
     """Each contributor's slots: those that it holds anyway, and a share of the followers'.
 
     The odd ones go to the machines with the least `loads`, in the nearest of the schedule's teams.
     The `waves` have the followers that left within the step, in order. Each deals only the slots
     that its own machines have by then, so it takes none from any other. With a `width`, the
-    machines take the slots in turns before the first wave.
+    machines take the slots in turns before the first wave. Slots are dealt `grain` at a time, since
+    each odd lot that a machine takes is another vector to send.
     """
     named = tuple(machine.zone for machine in machines)
     everyone = form(replace(schedule, team=_SMALLEST_TEAM, in_pairs=True), named)
-    wanted = dict(enumerate(counts or even_counts(slots, machines, form(schedule, named).sides)))
+    sides = form(schedule, named).sides
+    wanted = dict(enumerate(counts or even_counts(slots, machines, sides, grain)))
     held = dict(_dealt(((0, slots),), everyone, wanted))
     places, away = {machine.id: place for place, machine in enumerate(machines)}, set[int]()
-    added = dict.fromkeys(wanted, 0.0)  # As a share of each place's own slots.
+    # What each place has beyond its due, as a share of its own slots. `counts` are all due.
+    each = slots / sum(machine.workers for machine in machines)
+    added = {
+        place: float(not counts and count > each * machines[place].workers) * grain / max(count, 1)
+        for place, count in wanted.items()
+    }
 
     def workers(places: Collection[int]) -> int:
         return sum(machines[place].workers for place in places)
@@ -82,7 +92,8 @@ def shared_slots(
             far, key=lambda x: (added[x], far[x] // schedule.team, loads[x : x + 1], far[x])
         )
         weights = [wanted[place] for place in takers]
-        shares = _in_proportion(tree.size(freed), weights if any(weights) else [1] * len(takers))
+        weights = weights if any(weights) else [1] * len(takers)
+        shares = _in_proportion(tree.size(freed), weights, grain=grain)
         for place, spans in _dealt(freed, everyone, dict(zip(takers, shares, strict=True))):
             held[place] = tree.joined((*held.get(place, ()), *spans))
             added[place] += tree.size(spans) / max(wanted[place], 1)

@@ -97,6 +97,7 @@ class Directive(Record, frozen=True, tag=True):
     following: tuple[int, ...] = ()  # The ids of the machines that hold no slot and have no vote.
     waves: tuple[tuple[int, ...], ...] = ()  # Those of them that have left within this step.
     loads: bytes = b""  # While some do, how busy each place is. The least busy cover first.
+    grain: int = 1  # How many slots are dealt at a time. See `protocol.shared_slots`.
     covers: bool = False  # The step does not wait for a new worker that has yet to be admitted.
     lingers: bool = False  # Workers stay in their loop over the parts, in case they must cover.
     keep_from: int = 0  # Followers may still need the results of the steps from this one on.

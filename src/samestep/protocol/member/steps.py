@@ -335,7 +335,8 @@ class Steps:
         if (width := self._width(view)) is None:
             return
         survivor = view.survivor if step < view.ahead else None
-        wanted = directive.slots, *shared, survivor, width, context.dealing, directive.waves
+        dealt = context.dealing, directive.waves, directive.grain
+        wanted = directive.slots, *shared, survivor, width, *dealt
         if self._plans is None or self._plans.layout.given != wanted:
             self._plans = Plans(
                 MachineLayout(view, place, *wanted), lambda: context.pieces.placement

@@ -109,4 +109,5 @@ def as_dealt(directive: Directive, last: Directive | None) -> Directive:
         return directive
     if last.counts is None or directive.counts is None:
         return directive
-    return replace(directive, counts=last.counts, loads=last.loads or directive.loads)
+    loads = last.loads or directive.loads
+    return replace(directive, counts=last.counts, loads=loads, grain=last.grain)

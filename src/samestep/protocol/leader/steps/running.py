@@ -536,6 +536,7 @@ class Running:
             following=cover.following,
             waves=self._waves,
             loads=term.pace.loads if cover.following else b"",
+            grain=term.pace.grain.of(slots, self._view.machines),
             covers=cover.is_on(step) and self._view.source is StateSource.LIVE,
             lingers=cover.lingers(step),
             keep_from=cover.keep_from,
@@ -584,6 +585,10 @@ class Running:
                 balance=term.balances,
                 sides=term.routing_choice.sides,
             )
+            if term.balances and not (term.history.sharding or term.directive.waves):
+                term.pace.grain.learn(
+                    tally.busy_s.values(), _exchange_s(tally), term.directive.slots
+                )
             if not term.directive.following:
                 term.routing_choice.learn(tally, now - self._opened_at)
 

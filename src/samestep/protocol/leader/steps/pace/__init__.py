@@ -21,6 +21,7 @@ from samestep.core.entries import Machine, Pacing, StateSource, View
 from samestep.core.reduce import tree
 from samestep.protocol.layout import ranks_by_place
 from samestep.protocol.leader.steps.pace.counts import Counts, Forecast, rounds, with_parts
+from samestep.protocol.leader.steps.pace.grain import Grain
 from samestep.protocol.leader.steps.pace.links import Links
 from samestep.protocol.leader.steps.pace.speeds import Floats, Speeds
 from samestep.protocol.shared_slots import even_counts
@@ -71,7 +72,7 @@ class Pace:
         self.known = known  # It is replaced when there is news for the ledger.
         self.counts = self.known.counts  # How many slots each place has. Empty means an even split.
         self.slow: dict[int, Slow] = {}  # By place.
-        self.links = Links()
+        self.links, self.grain = Links(), Grain()
         self._machines: tuple[Machine, ...] = ()
         self._speeds = Speeds((), {}, 0.0)
         self._recent: deque[_Step] = deque(maxlen=_SLOW_STEPS)
@@ -91,7 +92,7 @@ class Pace:
         self._well: Counter[int] = Counter()  # The steps since each swapped place was last slow.
 
     def enter_view(self, view: View | None) -> None:
-        self._view, self._to_skip, self._before = view, _SKIPPED_STEPS, None
+        self._view, self._to_skip, self._before, self._cold = view, _SKIPPED_STEPS, None, []
         self.links.enter_view(view.machines if view else ())
         # Under churn most steps are the first of their view.
         if view and view.planned and view.source is StateSource.LIVE and self._machines:
@@ -117,12 +118,12 @@ class Pace:
         """From now on, leaves a slot for each worker. Call only as a view begins."""
         if self.counts and not self._keeps_parts:
             self._take(())
-        self._keeps_parts = True
+        self._keeps_parts = self.grain.is_single = True
 
     def fit_counts(self, slots: int, sides: Sequence[Sequence[int]]) -> None:
         """After a resize, goes by the known speeds at once, since an even split may be far off."""
         if not self._is_fitted and self._usual:
-            self._rebalance(np.array(even_counts(slots, self._machines, sides)), self._usual, sides)
+            self._rebalance(self._even(slots, sides), self._usual, sides)
         self._is_fitted, self._before = True, None
 
     def fit_slots(self, slots: int, sides: Sequence[Sequence[int]]) -> None:
@@ -162,9 +163,7 @@ class Pace:
         elif is_cold or now < self._sampled_at + _SAMPLE_S:
             return
         self._sampled_at = now
-        even = np.array(
-            even_counts(slots, view.machines, sides) if balance else _fixed(slots, view)
-        )
+        even = self._even(slots, sides) if balance else _fixed(slots, view)
         counts = np.array(self.counts) if balance and self.counts else even
         busy = np.maximum([busy_s[place] for place in range(len(busy_s))], 1e-6)
         round_s = busy / np.where(counts, rounds(counts, view.machines), np.nan)
@@ -199,6 +198,10 @@ class Pace:
         return [agent for agent, slowness in self.known.slowness.items() if slowness > _SLOW]
 
     # Moving slots.
+
+    def _even(self, slots: int, sides: Sequence[Sequence[int]]) -> Counts:
+        grain = self.grain.of(slots, self._machines)
+        return np.array(even_counts(slots, self._machines, sides, grain))
 
     def _may_change(self, step_s: float) -> bool:
         """Also ends the trial of new counts, when it is time."""
