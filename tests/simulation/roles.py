@@ -220,6 +220,9 @@ class Arena:
         answer = partial(then, list(map(self.take, sizes)))
         answer() if self._orders % 5 else self._agent.after(0.003, answer)
 
+    def prepare(self, size, largest):
+        pass
+
     def resize(self, limit):
         pass
 

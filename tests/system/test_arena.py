@@ -4,7 +4,9 @@ import asyncio
 import os
 import random
 import socket
+import threading
 from collections import deque
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -92,6 +94,32 @@ def test_it_gives_up_its_excess_as_that_comes_free_though_a_worker_maps_it(
     arena.take(MIB)
     settle(loop)
     assert sum(os.fstat(each.fileno()).st_blocks * 512 for each in slabs) == left * MIB
+
+
+def prepared(arena, *arguments):
+    arena.prepare(*arguments)
+    for each in threading.enumerate():
+        if each.name == "samestep-arena":
+            each.join()
+    return arena.size // MIB
+
+
+@pytest.mark.parametrize(("limit", "expected", "size"), [(64, 32, 32), (22, 32, 20), (0, 32, 0)])
+def test_it_grows_ahead_of_what_is_expected_but_not_past_its_limit(loop, limit, expected, size):
+    arena, answers = Arena(loop), []
+    arena.resize(limit * MIB)
+    assert prepared(arena, expected * MIB, MIB) == size
+    arena.order([MIB] * size, answers.append)
+    assert answers and arena.size == size * MIB
+
+
+def test_it_prepares_no_more_once_the_memory_has_run_out(loop, monkeypatch):
+    arena, regions = Arena(loop), Mock(side_effect=MemoryError)
+    monkeypatch.setattr("samestep.transport.arena.lasting_region", regions)
+    arena.resize(64 * MIB)
+    assert prepared(arena, 64 * MIB, MIB) == 0 and 1 <= regions.call_count <= 3
+    with pytest.raises(MemoryError):
+        arena.take(MIB)
 
 
 def test_slabs_that_are_too_small_make_way(loop):

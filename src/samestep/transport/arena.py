@@ -10,6 +10,7 @@ import threading
 from asyncio import AbstractEventLoop
 from collections import deque
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from functools import partial
 
 import numpy as np
@@ -25,6 +26,7 @@ from samestep.transport.memory import (
 )
 
 _SLAB_BYTES = 64 << 20  # Unless one extent is larger. A small arena has smaller slabs.
+_PREPARERS = 3  # A virtual machine may get only 0.4 GB/s of fresh pages on each thread.
 
 
 class Arena:
@@ -36,6 +38,8 @@ class Arena:
         self._returned: deque[Extent] = deque()  # It is filled from any thread, without the lock.
         self._limit: int | None = None
         self._excess = 0  # The bytes to give up as soon as they are idle.
+        self._coming = 0  # The bytes of the slabs that are being made.
+        self._expected, self._largest, self._preparers = 0, 0, 0  # See `prepare`.
         self._lock, self._growing = threading.Lock(), threading.Lock()
 
     @property
@@ -47,7 +51,9 @@ class Arena:
             return found
         with self._growing:
             while (found := self._find(size)) is None:
-                self._grow(size)
+                with self._lock:
+                    slab = self._begin_slab(size)
+                self._make_slab(slab)
         return found
 
     def order(self, sizes: Sequence[int], then: Callable[[list[Bytes]], None]) -> None:
@@ -60,6 +66,13 @@ class Arena:
         else:
             then(found)
 
+    def prepare(self, size: int, largest: int) -> None:
+        with self._lock:
+            self._expected, self._largest = size * (largest >= MIN_SHARED_BYTES), largest
+            while self._preparers < _PREPARERS and self._is_short:
+                self._preparers += 1
+                threading.Thread(target=self._prepare, name="samestep-arena", daemon=True).start()
+
     def resize(self, limit: int) -> None:
         self._limit = limit
         self.make_room(0)
@@ -68,7 +81,8 @@ class Arena:
         """So many bytes are about to be used elsewhere. Any thread may call this."""
         with self._lock:
             if self._limit is not None:
-                self._excess = max(self._excess, self.size + size - self._limit)
+                self._excess = max(self._excess, self.size + self._coming + size - self._limit)
+                self._expected = min(self._expected, self._limit - size)
             self._collect()
 
     def _find(self, size: int) -> Bytes | None:
@@ -81,18 +95,50 @@ class Arena:
             slab = self._slabs[extent.slab]
         return slab.lend(size, Lease(partial(self._returned.append, extent)), start=extent.start)
 
-    def _grow(self, size: int) -> None:
+    @property
+    def _is_short(self) -> bool:
+        """Whether another whole slab is expected to be needed."""
+        if not self._expected:
+            return False
+        size = self.size + self._coming + self._slab_for(self._largest)
+        return size <= min(self._expected, self._limit or 0)
+
+    def _prepare(self) -> None:
+        while True:
+            with self._lock:
+                if not self._is_short:
+                    self._preparers -= 1
+                    return
+                slab = self._begin_slab(self._largest)
+            with suppress(MemoryError):  # If a step does need it, that fails in its turn.
+                self._make_slab(slab)
+
+    def _slab_for(self, size: int) -> int:
         size = _rounded(size, mmap.PAGESIZE)
         count = max(min(max(self.size // 8, 4 * size), _SLAB_BYTES) // size, 1)
-        size = _rounded(count * size, HUGE_PAGE_BYTES)
-        with self._lock:  # Slabs that are idle now are too small, and must not add to the peak.
-            self._excess = 0
-            while self._limit is not None and self.size + size > self._limit and self._drop():
-                pass
-        slab = lasting_region(size)
-        with self._lock:
-            self._slabs[slab.id] = slab
-            self._extents.add_slab(slab.id, size)
+        return _rounded(count * size, HUGE_PAGE_BYTES)
+
+    def _begin_slab(self, extent: int) -> int:
+        """Returns its size. Slabs that are idle now are too small, and must not add to the peak."""
+        size, self._excess = self._slab_for(extent), 0
+        self._coming += size
+        while self._limit is not None and self.size + self._coming > self._limit and self._drop():
+            pass
+        return size
+
+    def _make_slab(self, size: int) -> None:
+        slab = None
+        try:
+            slab = lasting_region(size)
+        finally:
+            with self._lock:
+                self._coming -= size
+                if slab is None:
+                    self._expected = 0
+                else:
+                    self._slabs[slab.id] = slab
+                    self._extents.add_slab(slab.id, size)
+                    self._collect()
 
     def _collect(self) -> None:
         while self._returned:
