@@ -137,6 +137,8 @@ def test_a_difference_enters_each_zone_and_machine_once(zones, size):
             plan = plans.plan(specs.difference(piece, size))
             for route in plan.routes:
                 assert bool(route.subtrees) == (route.parent is None) == (me == owner)
+                if machine.zone == zones[owner] and me != owner:  # No slow relay holds it up.
+                    assert (route.parent, route.children) == (owner, ())
                 for child in (plan.machines[at] for at in route.children):
                     received[child.id] += route.stop - route.start
                     entered[child.zone] += (route.stop - route.start) * (child.zone != machine.zone)

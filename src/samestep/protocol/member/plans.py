@@ -3,6 +3,8 @@
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from samestep.core.entries import Machine, Placement, digest_of
 from samestep.core.reduce import schedule, teams, tree
 from samestep.core.reduce.combine import Adding, Bytes, Copying, Recipe, combiner
@@ -107,8 +109,11 @@ class Plans:
         me, how = places.index(layout.place), combiner(spec)
         machines = [layout.view.machines[place] for place in places]
         everyone, seats = len(places) == len(layout.seats), tuple(layout.seats[x] for x in places)
-        routes, balanced = [], False
-        for rule, elements in _parts(Routing() if _is_tiny(spec) else self._routing, how.elements):
+        routes, balanced, routing = [], False, Routing() if _is_tiny(spec) else self._routing
+        if spec.is_difference:  # Gradients go between all anyway, and a slow relay holds up many.
+            whole_zones = replace(routing.schedule, team=1 << len(layout.zones).bit_length())
+            routing = Routing(whole_zones, routing.shares)
+        for rule, elements in _parts(routing, how.elements):
             team = teams.form(rule, layout.zones, seats)
             router = schedule.Router(team, spans, spec.leaves, me, root)
             by_shares = everyone and router.gives_all_a_slice(len(elements) * how.itemsize)
