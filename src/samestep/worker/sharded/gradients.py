@@ -24,7 +24,7 @@ from samestep.transport.memory import Bytes
 from samestep.worker.body.run import BodyRun
 from samestep.worker.sharded.weights import Weights
 
-_AHEAD_BYTES = 4 << 20, 32 << 20  # It asks ahead for a sixteenth of a gradient, within these.
+_AHEAD_BYTES = 4 << 20, 128 << 20  # It asks ahead for a sixteenth of a gradient, within these.
 
 
 @dataclass

@@ -3,7 +3,8 @@
 A machine adds its workers' subtrees up to its *blocks*, offers each block to the piece's owner, and
 frees it once it has left. The owner adds whatever the tree allows. While it is short of room, it
 takes only the block that comes next in a piece. So the lowest slots can always leave, and
-`gate.py` can hold back the others.
+`gate.py` can hold back the others. As a machine's own slots end, their room goes to its part as an
+owner, so that the others' last blocks need not wait for a machine that is late.
 """
 
 from collections import Counter, defaultdict
@@ -12,12 +13,14 @@ from functools import partial
 
 import numpy as np
 
+from samestep.core.entries import Budget
 from samestep.core.messages.peers import SubtreeOffer, SubtreeWanted
 from samestep.core.reduce import arithmetic, tree
 from samestep.core.reduce.combine import Bytes
 from samestep.core.reduce.nodes import Node, added
 from samestep.core.reduce.spec import Spec
 from samestep.core.reduce.tree import Span
+from samestep.core.shards.budget import Sizes
 from samestep.core.shards.specs import Specs
 from samestep.protocol.member.exchange import Exchange
 from samestep.protocol.member.plans import Plans
@@ -83,7 +86,7 @@ class Sums:
         specs: Specs,
         step: int,
         exchange: Exchange,
-        room: int,
+        budget: Budget,
         freed: Callable[[], None],
     ) -> None:
         self._port, self._plans, self._specs, self._exchange = port, plans, specs, exchange
@@ -95,8 +98,12 @@ class Sums:
         self._local = _Adder(port, specs, layout.slots, self._fills_block, self._offer)
         self._offered: dict[Key, Bytes] = {}
         self._unsent = Counter[int]()  # Bytes, by their subtree's first slot.
+        self._given, self._own = Counter[int](), tree.size(layout.own_slots)  # Slots, by piece.
+        # A piece's part of the senders' room is free once all slots have given to it.
+        self._room_by_byte = budget.sending / Sizes.of(specs.sharding).node
+        self._vacated = 0.0
         # As an owner.
-        self._room, root = room, (0, layout.slots)
+        self._room, root = budget.owning, (0, layout.slots)
         self._owned = _Adder(port, specs, layout.slots, root.__eq__, self._finish)
         self._heard: set[Key] = set()
         self._stops: defaultdict[int, dict[int, int]] = defaultdict(dict)  # Of those it has taken.
@@ -129,7 +136,10 @@ class Sums:
 
     def contribute(self, piece: int, span: Span, data: Bytes) -> None:
         """With no data, those slots have no gradient."""
-        self._local.add(piece, self._node(piece, span, data, scratch=False), self._freed)
+        self._given[piece] += span[1] - span[0]
+        if self._given[piece] == self._own:
+            self._vacated += self._room_by_byte * Sizes.of(self._specs.sharding, [piece]).node
+        self._local.add(piece, self._node(piece, span, data, scratch=False), self._note_freed)
 
     def send(self, wanted: SubtreeWanted) -> None:
         data = self._offered.pop((wanted.piece, wanted.span), None)
@@ -154,7 +164,12 @@ class Sums:
 
     def _sent(self, span: Span, size: int) -> None:
         self._unsent[span[0]] -= size
+        self._note_freed()
+
+    def _note_freed(self) -> None:
         self._freed()
+        if self._vacated:
+            self._take_from(*self._waiting_senders)
 
     # The owner's part.
 
@@ -197,7 +212,12 @@ class Sums:
 
     @property
     def _has_room(self) -> bool:
-        return self._owned.held + self._all_in_flight < self._room
+        spare = max(self._vacated - self.held, 0)
+        return self._owned.held + self._all_in_flight < self._room + spare
+
+    @property
+    def _waiting_senders(self) -> list[int]:
+        return [sender for sender, ahead in self._ahead.items() if ahead]
 
     def _take(self, sender: int, offer: SubtreeOffer) -> None:
         piece, span, size = offer.piece, offer.span, offer.size
@@ -229,7 +249,7 @@ class Sums:
         def done() -> None:
             self._in_flight[sender] -= size
             self._all_in_flight -= size
-            self._take_from(sender, *(x for x, ahead in self._ahead.items() if ahead))
+            self._take_from(sender, *self._waiting_senders)
 
         self._owned.add(piece, self._node(piece, span, data, scratch=scratch), done)
 
