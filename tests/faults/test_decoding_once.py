@@ -48,3 +48,25 @@ def test_what_one_worker_cannot_decode_is_left_to_each(make, unbroken):  # noqa:
     assert job.result() == unbroken()
     assert [count for count in job.decodings().values() if count > 1] == [1 + 3]
     assert job.went_back_to() == []
+
+
+def test_a_lone_worker_decodes_while_it_waits_for_a_late_owner(make, unbroken):  # noqa: F811
+    class Late(Coded):
+        hook = f"""{Coded.hook}
+import time
+from samestep.worker.sharded.holder import Holder
+
+def decode(holder, *rest, real=Holder._decode):
+    open(os.environ["FAULT_FOLDER"] + "/early", "w").close()
+    return real(holder, *rest)
+
+def make(*given, real=differences.make, **more):
+    time.sleep(0.01 * int(os.environ["RANK"]))
+    return real(*given, **more)
+
+Holder._decode, differences.make = decode, make
+"""
+
+    job = make(Late, machines=2, workers=1)
+    assert job.start().result() == unbroken()
+    assert (job.folder / "early").exists() and set(job.decodings().values()) == {1}

@@ -74,6 +74,7 @@ class ShardedStep:
     ) -> None:
         self.doubts = False  # Whether every holder tries the update, since an owner may be new.
         self.has_copy: Callable[[], bool] = lambda: False  # Of the state, for new workers.
+        self._had_copy: bool | None = None
         self.gaps: dict[int, int] = {}  # By piece, those that a worker has yet to explain.
         self._is_flip: bool | None = False  # None while one tries to.
         self._port, self._local_workers, self._pieces = port, local_workers, pieces
@@ -142,7 +143,10 @@ class ShardedStep:
     def review_room(self) -> None:
         if self._pieces.specs is not None and self._pieces.placement is not None:
             sums, gate = self._streams
-            gate.review(sums, has_copy=self.has_copy())
+            gate.review(sums, has_copy=(has_copy := self.has_copy()))
+            if has_copy != self._had_copy:
+                self._had_copy = has_copy
+                self._prepare_arena()
 
     def hear_call(self, spec: Spec, data: Bytes) -> None:
         """Takes any ordinary result, and acts on those that the program's `Sharded` has made."""
@@ -178,7 +182,7 @@ class ShardedStep:
         elif spec.is_difference:
             self._weights[spec.piece] = data, Ends.of(data).result
             self._spent += len(data)
-            if len(self._local_workers.voters) > 1 and len(data) < self._whole_size(spec.piece):
+            if len(data) < self._whole_size(spec.piece):
                 self._coded.append(spec.piece)
             self._review_weights()
         else:
@@ -262,13 +266,26 @@ class ShardedStep:
         if self._made is None:
             port, layout, specs, step = self._port, self._layout, self._specs, self._step
             budget = self._pieces.budget
-            sending, owning, self._keeping = budget.sending, budget.owning, budget.keeping
-            port.data.arena.resize(sending + owning + self._keeping)
+            sending, self._keeping = budget.sending, budget.keeping
+            port.data.arena.resize(sending + budget.owning + self._keeping)
             self._made = (
-                Sums(port, self._plans, specs, step, self._exchange, owning, self.review_room),
+                Sums(port, self._plans, specs, step, self._exchange, budget, self.review_room),
                 Gate(port, self._local_workers, layout, step, specs.sharding, sending),
             )
         return self._made
+
+    def _prepare_arena(self) -> None:
+        """Its pages are made beside the first slots, and not as each is asked for."""
+        pieces, layout, sharding = self._pieces, self._layout, self._specs.sharding
+        if (footprint := pieces.footprint) is None or not self._local_workers.voters:
+            return
+        budget, workers = pieces.budget, len(self._local_workers.voters)
+        slots = min(layout.slots // len(layout.view.machines), budget.width)
+        sizes = Sizes(footprint.gradient, footprint.partial_sum)
+        stacks = min(workers, slots) * sizes.stack(max(slots // workers, 1))
+        room = budget.sending - footprint.weights * bool(self._had_copy)
+        longest = Sizes.of(sharding, [int(np.argmax(sharding.lengths))]).node
+        self._port.data.arena.prepare(min(stacks, room), longest)
 
     def _square(self, piece: int) -> None:
         def squared(total: float) -> None:
@@ -313,11 +330,17 @@ class ShardedStep:
             worker.begin_errand(self._sought)
             seek = SeekFlip(self.gaps.pop(piece))
             self._port.workers.send(worker.local_rank, seek, pieces.held[piece].data)
-        elif self._coded and self._updated is not None:
+        elif self._coded and self._updated is not None and self._may_decode(worker):
             self._decode(worker, self._coded.pop())
         else:
             return False
         return True
+
+    def _may_decode(self, worker: Worker) -> bool:
+        """A lone worker saves nothing by it. So it only fills the wait, on half of its cores."""
+        if len(self._local_workers.voters) > 1:
+            return True
+        return WEIGHTS in self._awaited and 2 * len(worker.errands) < self._pieces.hands
 
     def _decode(self, worker: Worker, piece: int) -> None:
         """One worker does it for all, while gradients leave room. See journal/decoding-once.md."""
