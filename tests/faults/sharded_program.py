@@ -21,7 +21,9 @@ import numpy as np
 from traps import passing
 
 import samestep
+from samestep.core.messages.shards import PieceDone
 from samestep.worker.sharded import differences, hands
+from samestep.worker.sharded.holder import Holder
 from samestep.worker.sharded.weights import Weights
 
 parser = argparse.ArgumentParser()
@@ -37,6 +39,7 @@ parser.add_argument("--narrow", action="store_true", help="odd steps touch one r
 parser.add_argument("--fast", action="store_true")
 parser.add_argument("--hands", type=int, default=1, help="as if its pieces were long")
 parser.add_argument("--unchecked", action="store_true", help="plants a bug: any base will do")
+parser.add_argument("--coded", action="store_true", help="decode nothing before the commit")
 options = parser.parse_args()
 
 SHAPES = {"table": (900, 64), "bias": (7,), "wide": (70_001,), "half": (300, 111), "scale": ()}
@@ -150,6 +153,8 @@ def plain_body(step):
 
 Weights.write = write
 differences.pays, hands.count_for = lambda *_: not options.fast, count_hands
+if options.coded:
+    Holder._decode = lambda holder, *_: holder._answer(PieceDone(0, None), None)
 if options.unchecked:
     Weights.is_as_digested = lambda *_: True
 if options.plain:

@@ -83,7 +83,8 @@ def test_a_killed_worker_costs_no_replay(make, unbroken, point, step):
 
 @pytest.mark.parametrize("is_flipped", [False, True])
 def test_a_worker_with_half_of_the_new_weights_fetches_them_whole(make, unbroken, is_flipped):
-    job = make(Sharded, machines=3, program={"copies": 2})
+    """Weights that were decoded before the commit would only overwrite the flipped bit."""
+    job = make(Sharded, machines=3, program={"copies": 2, "coded": is_flipped or None})
     trap = job.hold("applying", 5, 1)
     if is_flipped:
         (job.folder / f"flip.{trap.pid}").touch()
