@@ -89,7 +89,7 @@ class Arena(Protocol):
         """Takes an array of each size. It calls `then` at once, unless the arena must grow."""
 
     def prepare(self, size: int, largest: int) -> None:
-        """Grows to so many bytes in the background, within its limit, for arrays up to `largest`."""
+        """Grows to `size` in the background, within its limit, for arrays up to `largest`."""
 
     def resize(self, limit: int) -> None:
         """What it has beyond so many bytes is given up, as that comes free."""
