@@ -242,3 +242,15 @@ def test_a_run_whose_subtrees_were_freed_begins_again():
     fail_a_link()
     with plant(WorkerRun.spend, stays_unspent), pytest.raises(AssertionError):
         fail_a_link()
+
+
+def test_a_holder_that_exits_before_a_voter_has_heard_of_the_change_costs_no_roll_call():
+    job = Pool()
+    _, agent, *leavers = job.agents()[:4]
+    for number, leaver in enumerate(leavers, 1):  # The first view has no placement.
+        give_notice(job, leaver, 2.2 * STEP_S)
+        assert job.world.run(60, lambda number=number: job.history.view.number > number)
+        assert job.history.view.committed and agent.member.context.view.number == number
+        agent.member.unreachable(leaver.machine, "the other end closed the connection")
+        job.reach(job.history.cursor + 1)
+        assert job.history.view.number == number + 1

@@ -121,6 +121,7 @@ class Assignments:
                 worker.set_run(None)
                 due.append((worker, assignment))
             else:
+                assert not resumes or len(worker.run.kept()) == len(worker.run.contributions)
                 worker.run.assignment = replace(worker.run.assignment, shared=assignment.shared)
                 kept.append((worker, assignment))
         ended: dict[Worker, WorkerRun] = {}

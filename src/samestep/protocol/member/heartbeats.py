@@ -35,7 +35,7 @@ class Heartbeats:
         self.run = Enrolled(run)
         self.own_policy = own_policy  # The options that this agent was started with.
         self.trouble = ""  # Why this view cannot go on.
-        self._is_cut_off = False  # See `Heartbeat`.
+        self._is_cut_off = False  # Whether its only trouble is a link that has failed.
         self.failure: ExitOrder | None = None  # Why the job cannot go on.
         self._misfit: Misfit | None = None
         self.followed = False
@@ -103,8 +103,7 @@ class Heartbeats:
 
     def unreachable(self, machine: Machine, reason: str) -> None:
         trouble = f"{self._context.me.address} cannot reach {machine.address}: {reason}"
-        view = self._context.view  # In a sharded job, a follower may still have pieces to give.
-        self._link_failed(machine, trouble, is_cut_off=bool(view and not view.shards))
+        self._link_failed(machine, trouble, is_cut_off=True)
 
     def damaged(self, sender: int) -> None:
         view, me = self._context.view, self._context.me
@@ -144,8 +143,14 @@ class Heartbeats:
 
     def forget_links_to(self, following: tuple[int, ...]) -> None:
         """No attempt needs these machines now."""
-        if self._is_cut_off and self._unreachable.issubset(following):
+        if self._cover_would_do and self._unreachable.issubset(following):
             self.trouble, self._is_cut_off, self._unreachable = "", False, set()
+
+    @property
+    def _cover_would_do(self) -> bool:
+        """In a sharded job, a follower may still have pieces to give."""
+        view = self._context.view
+        return self._is_cut_off and view is not None and not view.shards
 
     def forget_trouble(self, *, is_change: bool) -> None:
         """Call on entering a new view.
@@ -184,7 +189,7 @@ class Heartbeats:
             loose=tuple(self._port.disk.loose()),
             trouble=self.trouble,
             unreachable=tuple(self._unreachable),
-            is_cut_off=self._is_cut_off,
+            is_cut_off=self._cover_would_do,
             failure=self.failure,
             misfit=self._misfit if self.failure else None,
             vote=attempt.vote if attempt and idle else None,
