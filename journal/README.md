@@ -100,6 +100,7 @@ Each file here records one design decision: the problem, the options with their 
 - [A refused resume changes nothing](refused-resume.md)
 - [Roles, dealings and changes: a lost machine should cost only its own work](roles-and-dealings.md)
 - [Dealing again within a step](dealing-again.md)
+- [What a fault costs the running step of a sharded job](sharded-losses.md)
 - [Slots in lots](grain.md)
 - [The redesigns on real machines](real-machines.md)
 - [Changing the machines without a roll call](changes.md)

@@ -1,7 +1,7 @@
 # Roles, dealings and changes: a lost machine should cost only its own work
 
 **Status: built for an unsharded job, and measured on one host only.** This is the design. [Dealing again](dealing-again.md), [changes](changes.md), [entrants](entrants.md) and [overdue checkpoints](overdue-checkpoints.md) say what was built and what it gained.
-A sharded job's sums still end with their attempt. [The last section](#what-is-not-built) lists what is missing.
+A sharded job [keeps its senders' subtrees](sharded-losses.md) where memory allows, and its owners' sums still end with their attempt. [The last section](#what-is-not-built) lists what is missing.
 
 ## The problem
 
@@ -172,7 +172,7 @@ Word of a withheld slot now waits until every machine has the state, and takes u
 
 ## What is not built
 
-- **Sums that last.** A sharded job does not deal again within a step, and a slow holder is not relieved. Rules 18 to 22 exist only in the model.
+- **Sums that last.** A sharded job deals again only in a view, and only if its senders have [kept their subtrees](sharded-losses.md). A slow holder is not relieved. Rules 18 to 22 exist only in the model.
 - **The roles marked +.** The member still reads `behind` and `needy`, and no one function plans a step from the roles.
 - **A spare that fetches and proves during the step before its first.** An entrant does both in its first step.
 - **Recalls within a step** still end the view, as does a cover in a step that saves, or once a stop is asked for.
