@@ -160,15 +160,17 @@ def release(term: Term, step: int, *, is_short: bool = False) -> None:
     """
     roster, awaited = term.roster, term.copies.awaited(others_may_come=True)
     term.copies.tell_leavers()
+    behind = view.behind if (view := term.history.view) and view.shards else ()
     for agent in [*roster.notices]:
-        if agent in term.members and not (is_short and agent in term.saved_for):
+        stays = agent in term.members and not (is_short and agent in term.saved_for)
+        if stays and agent not in behind:
             continue
         heartbeat = roster.heartbeats[agent]
         is_source = not is_short and _is_source(term, heartbeat, step)
-        if is_source and _is_moving(term):
+        if not is_source and (stays or agent not in term.members):
+            term.released.add(agent)  # Its loss no longer ends the view.
+        if stays or (is_source and _is_moving(term)):
             continue
-        if not (is_source or agent in term.members):  # Its loss no longer ends the view.
-            term.released.add(agent)
         backs_up = not is_short and _is_source(term, heartbeat, step, or_backs_up=True)
         is_unshared = agent in term.members and term.port.entries_everywhere() < term.saved_entries
         has_time = roster.notices[agent] > term.port.now()

@@ -275,12 +275,13 @@ class RollCall:
 
     @property
     def _is_planned(self) -> bool:
-        """To drop a machine whose loss has ended the view before is no second fault."""
+        """To drop a machine whose loss or notice has ended the view before is no new fault."""
         lost = self._members.keys() - self._roster.heartbeats.keys()
         if not lost:
             return self._end.planned
         is_calm = self._term.unbegun == self._directive.step
         is_calm &= not any(each.trouble for each in self._answers)
+        lost -= self._term.released.intersection(self._directive.following)
         return (is_calm or self._end.planned) and lost <= begun_step.left_behind(self._history)
 
     @property
