@@ -3,7 +3,17 @@
 from collections.abc import Iterator
 
 from samestep.core.carried import EFFECT, PLACE_IN, READ, listed, remedy_for_effects
-from samestep.core.entries import Commit, Entry, Policy, Recover, Start, StateSource, Trial, View
+from samestep.core.entries import (
+    Commit,
+    Entry,
+    Halt,
+    Policy,
+    Recover,
+    Start,
+    StateSource,
+    Trial,
+    View,
+)
 from samestep.core.errors import Cause, Exit
 from samestep.core.keepers import PASSES, WITNESS
 from samestep.core.reduce.spec import spell
@@ -30,12 +40,20 @@ class Notices:
         self._nans, self._unsaved = len(history.checks.nans), set(history.checks.unsaved)
         self._saved, self._kept = set(history.checks.saved), set(history.checks.keepers)
         self._foreseen = set(history.checks.foreseen)
-        self._had_donors = self._has_lost_donors = False
+        self._had_donors = self._has_lost_donors = self._has_lost_passes = False
+        self._view = None if history.halt else history.view
 
     def about(self, entry: Entry) -> Iterator[str]:
         """Call with each entry, once the history has applied it."""
         history = self._history
+        if isinstance(entry, View):
+            yield from _departures(self._view, entry)
+        if isinstance(entry, View | Halt):
+            self._view = entry if isinstance(entry, View) else None
         yield from _about_entry(history, entry)
+        if isinstance(entry, View) and entry.cut_short and not entry.unproven:
+            yield _about_lost_passes(history, entry, is_first=not self._has_lost_passes)
+            self._has_lost_passes = True
         yield from map(_turned_nan, history.checks.nans[self._nans :])
         if saved := [name for name in history.checks.saved if name not in self._saved]:
             yield _about_saved(history, saved)
@@ -137,25 +155,36 @@ def _about_entry(history: History, entry: Entry) -> Iterator[str]:
                 f"{entry.survivor} waits while the others run step "
                 f"{spell(range(entry.start, entry.ahead))} again"
             )
-            if entry.cut_short:
-                yield _about_lost_passes(history, entry)
         case View() if entry.cut_short:
-            yield _about_lost_passes(history, entry)
+            pass  # `Notices.about` tells of that.
         case View() if entry.source is not StateSource.LIVE and history.cursor > history.origin:
             yield from _about_replay(history, entry)
         case View(number=1, world_size=1, policy=Policy(self_test_new_job=True)):
             yield "--self-test does nothing here, since it compares two workers"
 
 
-def _about_lost_passes(history: History, view: View) -> str:
+def _departures(before: View | None, view: View) -> Iterator[str]:
+    """In a pool they are routine, and no launcher tells of them, so each gets one short line."""
+    if before is None or not (view.policy and view.policy.pool):
+        return
+    staying = {machine.home for machine in view.job_machines}
+    how = "has left" if view.planned else "is gone"
+    for machine in before.job_machines:
+        if machine.home not in staying:
+            yield f"{machine.address} {how}. The pool has {len(staying)} from step {view.start}"
+
+
+def _about_lost_passes(history: History, view: View, *, is_first: bool) -> str:
     last = (view.ahead or view.start) - 1
     balances = history.start is not None and history.start.balance
     earlier = range(history.checks.step, last) if balances else ()
     owed = f" If it was following, that holds for step {spell(earlier)} too." if earlier else ""
+    lost = f"rank {spell(view.cut_short)} may not have finished the loop's pass for step {last}"
+    if not is_first and view.policy and view.policy.pool:
+        return lost + f", or if it was following, for step {spell(earlier)}" * bool(earlier)
     return (
-        f"rank {spell(view.cut_short)} may not have finished the loop's pass for step {last}, and "
-        f"will not run it again ({view.reason}).{owed} Whatever only that rank does there, such as "
-        "logging or exporting, may be missing"
+        f"{lost}, and will not run it again ({view.reason}).{owed} Whatever only that rank does "
+        "there, such as logging or exporting, may be missing"
     )
 
 
