@@ -403,6 +403,8 @@ class Target:
             return number
 
         if self.folder is not None and not self._through_shared:
+            if self.folder.noted_shared() == self.folder.location and not self.folder.live:
+                return 0  # A fork's folder is both.
             raise UsageError(
                 f"{self.folder.given} is a machine's own folder, so its `run` or `launch` resumes "
                 "the job. For a pool, give the shared folder"

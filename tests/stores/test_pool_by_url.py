@@ -3,6 +3,8 @@
 import shutil
 import signal
 import socket
+from contextlib import closing
+from http.client import HTTPConnection
 
 import pytest
 
@@ -117,6 +119,42 @@ def test_a_pool_that_has_not_begun_is_stopped_through_its_folder(shell):
     shell.until(lambda: shell.start("status", "--dir", "shared").process.wait() == 0)
     assert pool.ask("stop", "--json").json["state"] == "stopped"
     machine.ends_with(75)
+
+
+def test_a_watch_and_a_scraper_follow_a_pool_that_loses_every_machine(shell):
+    shell.environment["SAMESTEP_SECRET"] = shell.secret
+    (shell.folder / "train.py").write_text(PROGRAM)
+    (shell.folder / "slowly").touch()
+    pool = Pool(shell, "shared", apart=False)
+    first = pool.add()
+    pool.trains_on(1)
+    shell.until(lambda: list(shell.folder.glob("shared/history/set1.entries-*")))
+    watch = shell.start("status", "--dir", "shared", "--watch")
+    scraper = shell.start("metrics", "--dir", "shared", "--listen", address := shell.address())
+    shell.until(lambda: first.host in watch.out and "serving" in scraper.out)
+    first.signal(signal.SIGKILL)
+    shell.until(lambda: "interrupted" in watch.out)
+    second = pool.add()
+    shell.until(lambda: second.host in watch.out)
+    pool.trains_on(1)
+    with closing(HTTPConnection(address)) as scrape:
+        scrape.request("GET", "/metrics")
+        assert f'up{{address="{second.host}:' in scrape.getresponse().read().decode()
+    pool.ask("stop")
+    watch.ends_with(0)
+    kill_all(shell, scraper, second)
+
+
+def test_a_fork_that_has_been_run_is_resumed_as_a_pool(shell):
+    shell.environment["SAMESTEP_SECRET"] = shell.secret
+    (shell.folder / "train.py").write_text(PROGRAM)
+    shell.run("run", "--dir", "run", "--coordinators", 1, "--until", 2, "train.py", code=75)
+    assert "machine's own folder" in shell.run("resume", "--dir", "run", code=2).err
+    shell.run("fork", "run", "--at", 2, "--dir", "fork")
+    shell.run("run", "--dir", "fork", "--coordinators", 1, "--until", 4, "train.py", code=75)
+    pool = Pool(shell, "fork", apart=False)
+    pool.ask("resume")
+    assert "stopped after 6 steps" in pool.add("--until", 6).ends_with(75).out
 
 
 def test_addresses_that_the_secret_has_not_signed_get_no_call(shell):

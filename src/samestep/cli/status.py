@@ -87,7 +87,10 @@ def _updates(target: Target, timeout_s: float) -> Iterator[Status | NoLeader]:
         else:
             was_there = True
             yield status
-            if target.ended(status):
+            is_empty_pool = (
+                status.pool and status.state == "interrupted" and not status.coordinators
+            )
+            if target.ended(status) and not is_empty_pool:  # Its next machine goes on.
                 return
         time.sleep(_WATCH_EVERY_S)
 
