@@ -152,6 +152,8 @@ Each file here records one design decision: the problem, the options with their 
 - [Fresh pages set the large step's time](fresh-pages.md)
 - [One arena, and room piece by piece](arena.md)
 - [Rebuilding the large step](large-step.md)
+- [Getting a sharded job's state back](getting-state-back.md)
+- [Proving a resume on single slots](proof-by-slots.md), which was not built
 - [The large target on real machines](large-target.md)
 - [A sharded job lends its weights, and takes no snapshot](lent-weights.md)
 - [A sharded newcomer reads from everybody, and proves itself first](weights-from-everybody.md)

@@ -64,3 +64,8 @@ No proof is lost, since no worker is restored: the blocks are named by the diges
 
 In the simulator, a resume that lost a machine while it read kept all its workers, where those of later ranks had started again. On real processes, a machine with the only copies costs no replay in a saved step.
 This helps only while the newest checkpoint is the present step's. With a store that takes longer than a step over a save, that is only during a resume.
+
+## Memory
+
+A machine that goes back kept its arena at the old view's size until its new worker had started, while it read a share that may be twice the old one.
+By the budget's figures, a pool that falls from 29 machines to 15 could reach 15.6 GiB of its 15.68, if the store is quick and the program slow to start. The arena now takes the new view's size first, which is 1.8 GiB less. That was counted, and not run at full size.

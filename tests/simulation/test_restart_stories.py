@@ -14,8 +14,9 @@ from samestep.core.shards.placement import holders
 from samestep.protocol.member.shards.moves import TO_HOLD
 
 from .departures import give_notice
+from .roles import Arena
 from .shards import LENGTHS, PIECE_BYTES, ShardDisk, with_pieces
-from .test_long_step_stories import Pool, SizedAgent
+from .test_long_step_stories import GRADIENT, Pool, SizedAgent
 
 pytestmark = pytest.mark.slow
 
@@ -39,9 +40,9 @@ def reads():
         yield seen
 
 
-def saved_pool(machines):
+def saved_pool(machines, **options):
     """It is in step 2, whose checkpoint is in the ledger."""
-    job = Pool(machines, machines, every_s=1e9)
+    job = Pool(machines, machines, every_s=1e9, **options)
     job.reach(1)
     job.ledger.leaders()[0].leader.term.checkpoint_schedule.hasten()
     job.reach(2)
@@ -120,6 +121,21 @@ def test_a_lost_piece_whose_block_is_damaged_costs_only_a_replay():
         agent.die()
     job.reach(4)
     assert any(each.start < 2 for each in [*job.history.recent_views][1:])
+
+
+def test_a_machine_that_goes_back_resizes_its_arena_before_it_reads(reads):
+    limits = {}
+    with patch.object(Arena, "resize", lambda arena, limit: limits.update({arena: limit})):
+        job = saved_pool(9, memory=6 * GRADIENT)
+        job.reach(4)
+        before = dict(limits)
+        for agent in job.take(*copyset(job, 2), *copyset(job, 0)):
+            agent.die()
+        job.until(lambda: any(is_piece for is_piece, *_ in reads))
+    context = reads[-1][-1]
+    assert context.view.source is StateSource.CHECKPOINT and context.local_workers.holds is None
+    arena, budget = context.port.data.arena, context.directive.budget
+    assert limits[arena] == budget.sending + budget.owning != before[arena]
 
 
 class BusyAgent(SizedAgent):

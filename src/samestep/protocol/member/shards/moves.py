@@ -60,6 +60,9 @@ class Moves:
         self._file = view.start, self._saved or view.state_digest or 0
         self._stored: list[tuple[Block, int]] | None = None  # Empty while the listing is read.
         self._lent: set[Label] = set()  # Read only for a machine that lacks the file.
+        if self._keepers and pieces.specs and pieces.owners:
+            # Its share may have grown, and no attempt resizes the arena until the workers start.
+            port.data.arena.resize(pieces.budget.sending + pieces.budget.owning)
 
     def close(self) -> None:
         self._is_over = True
