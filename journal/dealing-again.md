@@ -94,5 +94,5 @@ But where its workers share a GPU or cores, that machine would take twice as lon
 The scenario `dealings` freezes and cuts off machines, singly and in bursts, loses their votes and deposes leaders. Its referee counts each survivor's slots, and checks whose results a machine applies.
 It catches seven planted bugs. The one for applying a result that was never committed needed a fault of its own, which cuts a machine off just as it votes. `test_dealing_stories.py` has the costs.
 
-A survivor still computes its slots again if the step saves a checkpoint, if its run has digests for a proof or an audit and has returned, or if its body has left the loop over the parts and waits.
+A survivor still computes its slots again if the step must wait for a checkpoint ([a periodic one costs nothing](pauses.md)), if its run has digests for a proof or an audit and has returned, or if its body has left the loop over the parts and waits.
 Needless covers have not been counted on links that are really full.

@@ -16,7 +16,7 @@ After a deadline the job recalled its followers, and so waited for the dead, whi
 | **The same, but save and compare in a pause between two steps** | Chosen. No slot is computed in it, so it does not last longer with the step. Those machines then kept within one and a half periods of 20 s |
 
 The pause is the closing vote that already lets ranks compare their data before a resize. A machine that falls silent in it is dropped, and it is tried again at once, which loses no work.
-It ends in a roll call, and the writers finish in the background. In 64 simulated machines the two pauses took about 1 s together.
+It ended in a roll call, and the writers finish in the background. [Now every periodic save has a pause](pauses.md), and that ends no view. In 64 simulated machines the two pauses took about 1 s together.
 
 A checkpoint is overdue a quarter of its period after a follower first held it up, or after a deadline if that is less. A quarter counts as two time-outs at least, so that one lost machine holds no step up.
 So the bound of half a period needs a period of well over four time-outs, and of several steps.
@@ -38,6 +38,7 @@ The run with pauses made 128 steps, and the one without 142. Other changes lande
 
 An independent test ran the workload that the first design had failed: ten machines, a loss every 1 s and a period of 16 s, on two seeds. Unwarned, the longest waits were 23 s and 22 s, and a story now has that.
 With notices of 0.3 s they were 24.6 s and 21 s, so **one misses the bound of 24 s.** A step there took up to 7 s, so the period was not several steps long.
+Since a notice no longer ends the view of a step that saves, and a pause ends none, they are 21.4 s and 23.5 s. The story has those two cases now.
 
 **The cost.** A machine that has been silent for two heartbeats is dropped in a pause, though it might have come back. It then starts again, and the log names its lost passes.
 

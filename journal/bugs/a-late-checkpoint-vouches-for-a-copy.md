@@ -13,4 +13,7 @@ With that line, both seeds pass at the commits at which they were found. On late
 
 **Test.** `test_a_checkpoint_that_is_recorded_late_does_not_vouch_for_a_later_copy` failed with "rank 1 has rank 0's mark".
 
-**A false alarm beside it.** The referee compared such a late checkpoint with the workers of a job that had since gone back, in 8 seeds of 1,500. It now remembers how far all had come before that.
+**The same in a [pause](../pauses.md).** Its checkpoint is of a step that is not committed yet, so that rule does not cover it. Every pause therefore records its comparison at once, as `Compared`, and the checkpoint's entry is marked as a repeat.
+This was found by reading. `test_a_pauses_checkpoint_does_not_vouch_for_a_later_copy` plants it.
+
+**A false alarm beside it.** The referee compared such a late checkpoint with the workers of a job that had since gone back, in 8 seeds of 1,500. It now excuses the one try that was open when the job went back, if all had come to its step.

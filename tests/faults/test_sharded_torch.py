@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 
 import samestep
-from samestep.core.entries import StateSource, View
+from samestep.core.entries import Compared, StateSource, View
 from samestep.core.errors import Exit
 
 from .test_sharded import Sharded
@@ -87,7 +87,9 @@ def test_kills_a_lost_machine_and_a_resize_change_no_bit(
     went_back, views = job.went_back_to(), job.ledger(View)
     if balance and not least and not heirs:  # Rank 3 is a lone survivor.
         replays = [each for each in views[1:] if each.source is not StateSource.LIVE]
-        assert [(each.survivor, each.ahead) for each in replays] == [(3, 6)]
+        found = [(each.survivor, each.ahead) for each in replays]
+        is_matched = any(each.step == 6 for each in job.ledger(Compared))  # Before rank 0 went.
+        assert found in ([[], [(3, 7)]] if is_matched else [[(3, 6)]])
     else:
         assert went_back == []
     losses = [row["loss"] for row in result.model["metrics"]]

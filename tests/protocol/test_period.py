@@ -10,7 +10,7 @@ from samestep.protocol.leader.checkpoints.period import Period
 CHOOSES = Policy(32, chooses_period=True)
 
 
-def steps_between(*, pause_s=3.0, held_s=5.0, took_s=25.0, run_s=0.0, losses=0):
+def steps_between(*, pause_s=8.0, held_s=5.0, took_s=25.0, run_s=0.0, losses=0):
     history = History()
     history.run_s, history.resumed_from = run_s, set(range(losses))
     period = Period(history)
@@ -23,7 +23,7 @@ def test_it_follows_what_a_save_costs_and_how_often_the_job_goes_back():
     assert steps_between() == 2
     assert steps_between(run_s=3600, losses=12) == 1
     assert steps_between(run_s=7200) == 5
-    assert steps_between(took_s=100) == 2
+    assert steps_between(took_s=100) == 3
     assert steps_between(held_s=65, took_s=100) == 4
 
 
@@ -31,7 +31,9 @@ def test_it_has_bounds():
     period = Period(History())
     period.note_save(0.0, 0.0, 0.001)
     assert period.seconds(CHOOSES) == 30
-    period.note_save(100, 0.0, 1000)
+    for _ in range(3):
+        assert period.seconds(CHOOSES) == 30
+        period.note_save(100, 0.0, 1000)
     assert period.seconds(CHOOSES) == 300
 
 

@@ -6,7 +6,6 @@ its time. That is least where T is the root of 2CM.
 
 from collections import deque
 from math import sqrt
-from statistics import fmean
 
 from samestep.core.entries import Policy
 from samestep.protocol.history import History
@@ -14,7 +13,8 @@ from samestep.protocol.history import History
 _FIRST_GUESS_S = 1800.0  # Of M. It counts as much as one loss that the job has had.
 _LEAST_COST_S = 0.25  # A store's requests cost money, however little time they take.
 _WRITING_COST = 0.02  # Of the time for which a save shares links and cores with a step.
-_MEASURED_SAVES = 3
+_PAUSE_COST = 0.5  # The rest is the last step's update, which the next must wait for anyway.
+_MEASURED_SAVES = 3  # A fault or a cold machine only ever adds to a cost, so the least counts.
 
 
 class Period:
@@ -30,11 +30,12 @@ class Period:
             return policy.checkpoint_every_s
         history = self._history
         between_s = (_FIRST_GUESS_S + history.run_s) / (1 + len(history.resumed_from))
-        cost_s = max(fmean(self._costs_s or [0.0]), _LEAST_COST_S)
+        cost_s = max(min(self._costs_s, default=0.0), _LEAST_COST_S)
         best_s = sqrt(2 * cost_s * between_s) - self.step_s / 2
         return min(max(best_s, 0.0), policy.checkpoint_every_s)
 
     def note_save(self, pause_s: float, held_s: float, took_s: float) -> None:
         """See `Saved` for `held_s`."""
-        self._costs_s.append(pause_s + max(held_s - self.step_s, 0.0) + _WRITING_COST * took_s)
+        stall_s = _PAUSE_COST * pause_s + max(held_s - self.step_s, 0.0)
+        self._costs_s.append(stall_s + _WRITING_COST * took_s)
         self.save_s = took_s
