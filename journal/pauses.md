@@ -28,6 +28,10 @@ The step after has a pause too, which only compares. **The proof by replay is th
 A pause is a barrier, so it must not wait for what a step can do without. None is made while a machine is getting the state or pieces, and one that has lasted a quarter of a step gives way to the step, which then saves as before.
 After two spoilt tries in a row the job waits all the same. Sharded jobs had no rule for an overdue checkpoint, and this is theirs.
 
+Six simulated sharded machines, with a period of 6 s and a loss every 3 s, had no new checkpoint to resume from in 50 s. Now the longest wait is 12 s. That is one seed, and other changes lie between the two runs.
+With notices of 0.3 s every 2 s it was 32 s and is 41 s, of which 16 s are a replay. Nearly every step then begins with pieces on the move, and so has no pause.
+To pause in the old view, before a change, would mend that. It was not built, since it delays a leaver's pieces.
+
 ## A slow store
 
 On 32 real machines the store took about 100 s over 21 GiB. The step that saved took 100 s, where others took 62, since votes waited for the batches that had yet to be written.

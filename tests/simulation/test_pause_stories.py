@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from samestep.core.entries import Policy, StateSource
 from samestep.protocol.history import History
+from samestep.protocol.leader.checkpoints import pauses
 from samestep.protocol.leader.checkpoints.checkpoint_schedule import CheckpointSchedule
 from samestep.protocol.leader.checkpoints.pauses import Pauses
 
@@ -180,3 +181,18 @@ def test_a_pauses_checkpoint_does_not_vouch_for_a_later_copy():
     assert stays_on_probation()
     with plant(History.apply, wrappers.takes_a_pause_for_news):
         assert not stays_on_probation()
+
+
+@pytest.mark.parametrize("insists", [True, False])
+def test_a_sharded_pool_saves_though_a_view_ends_in_every_step(sharded, insists):
+    job = sharded(4, copies=3)
+    history, first = job.referee.history, job.referee.history.cursor + 1
+    schedule_of(job).hasten()
+    never_short = patch.object(Pauses, "_would_be_short", wrappers.gives(False))
+    with never_short, patch.object(pauses, "_SPOILT_TRIES", 2 if insists else 99):
+        for step in range(first, first + 4):
+            comes_to(job, step)
+            job.world.run(0.3)
+            job.agents()[1].member.heartbeats.abort("a link was closed")
+        comes_to(job, first + 4)
+    assert max(history.checkpoints) == (first + 2 if insists else 0)
