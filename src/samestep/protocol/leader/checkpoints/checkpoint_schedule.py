@@ -182,7 +182,7 @@ class CheckpointSchedule:
         self._written, self._carried = None, True
 
     def call_off(self) -> None:
-        self.step, self._tried_at = None, 0.0
+        self.step, self._tried_at = None, 0.0 if self.essential else -inf
         self.spoilt_tries += 1
 
     def agreed(
