@@ -49,6 +49,7 @@ But the leader now gives such a try up at once, and the next is due at the next 
 ## A notice to all
 
 The job used to stop at the end of the open step, however long the notice. It now runs up to three more, and saves each, while the notice covers the rest of the open step, a quarter, and the longer of a step and the last save.
+It does not stop at all if the stop's own save would be too late, and would displace one that is being written.
 The resume still replays one step. To replay none it would have to go without its proof.
 
 ## Wrong guesses

@@ -196,3 +196,22 @@ def test_a_sharded_pool_saves_though_a_view_ends_in_every_step(sharded, insists)
             job.agents()[1].member.heartbeats.abort("a link was closed")
         comes_to(job, first + 4)
     assert max(history.checkpoints) == (first + 2 if insists else 0)
+
+
+def test_a_stop_that_is_too_late_to_save_does_not_displace_a_slow_save(sharded):
+    job = sharded(4, copies=3)
+    history, save_s = job.referee.history, 4 * usual_s(job)
+
+    def save_slowly():
+        for agent in job.agents():
+            agent.disk.hung_until = job.world.now + save_s
+        return begins_save(job)
+
+    first = save_slowly()
+    assert job.world.run(60, lambda: first in history.checkpoints)
+    comes_to(job, (second := save_slowly()) + 1)
+    job.world.run(0.2)
+    for agent in job.agents():
+        give_notice(job, agent, 0.6 * save_s)
+    job.world.run(0.6 * save_s)
+    assert second in history.checkpoints and history.checks.provable >= second

@@ -118,7 +118,7 @@ class CoverReview:
     def _overdue_s(self) -> float:
         term, cover = self._term, self._cover
         work = cover.work(term.directive.step) + extra_work(term)
-        work += _CHECKPOINT_STEPS * (term.checkpoint_schedule.step is not None)
+        work += _CHECKPOINT_STEPS * self._saves
         return cover.lateness.overdue_s(term.port.now() - self._opened_at, work=work)
 
     def _hung_holder(self) -> EndOfView | None:

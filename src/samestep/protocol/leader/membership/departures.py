@@ -67,17 +67,21 @@ def review(term: Term, *, works_s: float = inf) -> None:
 
 
 def next_step_s(term: Term, step_s: float, elapsed_s: float, further_steps: int) -> float:
-    """How long a notice must be for a pool that it would stop to run another step first."""
-    directive, step_s = (
-        term.directive,
-        step_s and max(step_s, term.checkpoint_schedule.period.step_s),
-    )
+    """How long a notice must be for a pool that it would stop to run another step first.
+
+    Any will do if the stop's save could not end in time, and would only displace one that may.
+    """
+    directive, schedule, roster = term.directive, term.checkpoint_schedule, term.roster
     is_new = directive.action is Action.RUN and not directive.replayed
-    may_work = term.roster.policy.pool and term.balances and further_steps < _FURTHER_STEPS
-    if not (step_s and is_new and may_work):
+    may_work = roster.policy.pool and term.balances and further_steps < _FURTHER_STEPS
+    if not (step_s and is_new and may_work and roster.notices):
         return inf
-    next_s = max(step_s, term.checkpoint_schedule.period.save_s)
-    return max(step_s - elapsed_s, 0.0) + next_s + _hand_over_s(term, step_s)
+    step_s, save_s = max(step_s, schedule.period.step_s), schedule.period.save_s
+    rest_s, ends = max(step_s - elapsed_s, 0.0), (roster.notices.get(x, inf) for x in term.members)
+    is_writing = schedule.step not in (None, directive.step)
+    if is_writing and min(ends) < term.port.now() + rest_s + save_s:
+        return 0.0
+    return rest_s + max(step_s, save_s) + _hand_over_s(term, step_s)
 
 
 def calls_off_save(term: Term) -> bool:
