@@ -27,6 +27,7 @@ from . import (
     slips,
     stages,
     stores,
+    warming,
 )
 from .world import Violation, World
 
@@ -51,6 +52,7 @@ SCENARIOS = {
     "churn": churn.simulate,
     "sums": kept_sums.simulate,
     "entering": churn.simulate_any_fault,
+    "warming": warming.simulate,
     "stores": stores.simulate,
     "forks": forks.simulate,
     "hardware": hardware.simulate,

@@ -387,6 +387,7 @@ class Following(Record, frozen=True):
     caught_up: bool = False  # It follows, and all its workers wait for the results of its step.
     has_other_bits: bool = False  # A new worker has, for the committed slot that it repeated.
     has_metrics: bool = False  # They go with its next vote, even if their workers are gone.
+    warm_up_s: float = 0.0  # How much longer a worker's first computing took than its second.
 
 
 class Process(Record, frozen=True):

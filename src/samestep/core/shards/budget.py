@@ -127,6 +127,11 @@ def kept(memory: int, workers: int) -> int:
     return int(memory * _KEPT) // workers
 
 
+def for_followers(machines: Iterable[Machine]) -> int:
+    """A machine may keep twice this, and a snapshot, out of the memory that is left alone."""
+    return int(least_memory(machines) * _SLACK / 2.5)
+
+
 def least_batch(memory: int) -> int:
     """As in `Budget`."""
     return int(memory * _LEAST_BATCH)

@@ -298,6 +298,8 @@ class Attempt:
         if spec.packed:
             self.packs.reduced(spec, data)
         elif spec.piece is not None:
+            if spec.is_difference and self.layout.following:
+                self.for_followers.append(Item(spec, data))
             self.shards.reduced(spec, data, checksum)
             self.try_vote()
         else:

@@ -184,10 +184,12 @@ class Directives:
         last = context.view.number if context.view and context.place is not None else None
         continuous = last == view.number - 1
         step = view.start
-        if me.id in view.behind:
+        if view.shards and me in view.machines and self._steps.follower.goes_on(view):
+            continuous, step = True, context.step
+        elif me.id in view.behind:
             # Only at step 0 can a state be other than the job's, however many views it has missed.
             continuous = (continuous or context.step > 0) and context.step <= step
-            continuous &= view.shards is None  # Nobody keeps new weights for a follower.
+            continuous &= view.shards is None  # Nobody has kept new weights for it.
             continuous &= any(worker.can_donate for worker in context.local_workers.all)
             step = context.step if continuous else step
         context.view, context.policy = view, view.policy or context.policy

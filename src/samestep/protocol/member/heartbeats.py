@@ -219,6 +219,7 @@ class Heartbeats:
                 context.caught_up,
                 any(x.has_other_bits and x.trust is Trust.DOUBTED for x in workers),
                 bool(local_workers.late_metrics),
+                max((each.warm_up_s for each in workers), default=0.0),
             ),
         )
 

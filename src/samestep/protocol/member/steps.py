@@ -169,6 +169,8 @@ class Steps:
         is_over |= context.directive.action is Action.FINISH and not self._is_restored
         if context.view is None or context.pieces.placement is None or is_over:
             return
+        if context.step < context.view.start:  # A follower has yet to catch up.
+            return
         if context.moves is None:
             context.moves = self._moves(context.view)
         context.moves.advance()
@@ -205,11 +207,12 @@ class Steps:
     def _follow(self, view: View) -> None:
         context, follower = self._context, self.follower
         follower.require_loop()
-        if view.shards:  # It takes no state in this view, but it may have pieces to hand over.
-            if context.step != context.directive.step:
+        if view.shards and not context.local_workers.have_state:
+            if context.step < context.directive.step and not follower.fetcher.asked_for_state:
                 self._begin_step(context.directive.step)
-            self.advance_pieces()
-            return
+            self.advance_pieces()  # It may have some to hand over.
+            if context.me.id in context.directive.entering or context.me.id not in view.behind:
+                return
         self._heartbeats.followed = True
         if context.local_workers.have_state:
             self._transfer(view).advance(admit=context.directive.admit)

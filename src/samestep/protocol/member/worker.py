@@ -127,6 +127,7 @@ class Worker:
         self.has_other_bits = False  # For a committed slot, which it repeated as it followed.
         self._needs_witness = False  # It cannot finish a proof while it follows.
         self._owed_state: int | None = None  # The latest step whose state it has yet to send.
+        self._first_runs_s: list[float] = []  # How long it was busy in the first two that computed.
         self._unhurried = 0  # How many blocks of `job.unhurried()` it is in, on all its threads.
 
     # The life cycle.
@@ -145,6 +146,8 @@ class Worker:
         assert self.run is not None
         ran = self.run.assignment.action is Action.RUN
         self._move(Event.STEP_COMMITTED if ran else Event.STEP_SKIPPED)
+        if ran and self.run.computes and (done := self.run.done) and len(self._first_runs_s) < 2:
+            self._first_runs_s.append(done.compute_us / 1e6)
         if ran and voted:
             self.weigh(Evidence.MATCHED if self.run.computes else Evidence.IDLED)
         self.step, self.run, self.alone = step + 1, None, False
@@ -367,6 +370,10 @@ class Worker:
     def untested(self) -> bool:
         """Whether it has yet to show that it computes the same bits as a trusted worker."""
         return self.trust <= Trust.COMPUTE_UNTESTED and not self.exited
+
+    @property
+    def warm_up_s(self) -> float:
+        return self._first_runs_s[0] - min(self._first_runs_s) if self._first_runs_s else 0.0
 
     @property
     def owes_proof(self) -> bool:

@@ -69,8 +69,8 @@ class Changes:
         if self._view.shards and self._view.behind and needs_all:
             self._cover.need_all(step)
             return EndOfView("the step needs every rank", planned=True)
-        if entering.is_due(term, self._cover, self._view):
-            return EndOfView("new workers have called `join`", planned=True)
+        if reason := entering.review(term, self._cover, self._view, step):
+            return EndOfView(reason, planned=True)
         for follower in map(term.members.__getitem__, self._cover.following):
             if term.roster.lost(follower):
                 return EndOfView(f"the machine at {follower.address} went silent")

@@ -20,11 +20,12 @@ may never. A follower gets its state from a peer, so the leader can know that it
 It is not let go during a step that recalls others. One of those may have missed the pass before
 that step, which a follower with an older state would run, and then have nothing to compare with.
 
-In a sharded job only the machines that are `behind` follow, and none is let go. See `entering.py`.
+In a sharded job only the machines that are `behind` follow. See `entering.py` and `warming.py`.
 """
 
 from collections.abc import Collection, Iterable, Sequence
 from itertools import chain
+from math import inf
 from typing import NamedTuple
 
 from samestep.core.entries import Machine, Policy, Recover, StateSource, View
@@ -32,6 +33,7 @@ from samestep.core.messages.agents import Heartbeat, Trust
 from samestep.core.roles import Role
 from samestep.protocol.history import History
 from samestep.protocol.layout import contributors, seats_of
+from samestep.protocol.leader.membership import warming
 from samestep.protocol.leader.membership.entrants import Entrants
 from samestep.protocol.leader.membership.hung_holders import HungHolders
 from samestep.protocol.leader.membership.laggards import Laggards
@@ -72,6 +74,7 @@ class Cover:
     def __init__(self, history: History, roster: Roster) -> None:
         self.roles = Roles()
         self.keep_from = self.all_keep_from = 0
+        self.level: set[int] = set()  # See `recall_level`.
         self.needs_parts = False  # See `Following`.
         self.lateness = Lateness(history)
         self.entrants = Entrants(history, self.lateness)
@@ -95,6 +98,7 @@ class Cover:
         self._known_from: dict[int, tuple[int, int]] = {}  # See `proved`.
         stay = [each.id for each in view.machines if each.id in self.following]
         self.roles.enter_view(view)
+        self.level = set()
         self.keep_from = min(self.keep_from, step - 1) if view.behind else step - 1
         self.all_keep_from = self.keep_from
         # A machine that gets a live state has missed a pass, so followers could not compare theirs.
@@ -104,6 +108,8 @@ class Cover:
         if view.shards:
             for agent in view.behind:
                 self.roles.cover(agent)
+                if warming.has_followed(self._roster.heartbeats.get(agent)):
+                    self.roles.let_go(agent)
             if is_new and view.source is StateSource.LIVE and self.is_allowed:
                 self._name_needy()
         elif self.is_on(step) and self.recalls(step):
@@ -204,8 +210,9 @@ class Cover:
     def plan_step(self, step: int, result_bytes: int, *, needs_all: bool, recall: bool) -> None:
         """Call before `next_step`, or a change. The step before had results of this size."""
         if self._history.sharding:
-            self.keep_from = self.all_keep_from = step
-            self._needs_all_at = step if needs_all else self._needs_all_at
+            sizes, room = self._history.footprint, warming.room(self._history, self._view)
+            is_kept = self._keep_results(step, result_bytes + (sizes.weights if sizes else 0), room)
+            self._needs_all_at = step if needs_all or not is_kept else self._needs_all_at
             return
         self._judge_guesses(step)
         before, awaited = self.following, not self._keep_results(step, result_bytes)
@@ -267,6 +274,11 @@ class Cover:
         self._put_off_at = (self._put_off_at or date) if is_put_off else None
         is_overdue = date - (self._put_off_at or date) > self._roster.policy.deadline_s
         return is_overdue and not self.has_stuck_follower
+
+    def recall_level(self, step: int) -> bool:
+        """Returns whether a sharded job's followers have caught up, for whom a view is due."""
+        self.level = {each for each in self.owing if self._caught_up(each, step)}
+        return bool(self.level)
 
     def must_check(self, step: int) -> bool:
         """Whether all states are compared at this step, since a rank is new or back."""
@@ -341,9 +353,9 @@ class Cover:
         room = budget(self._history, self._view, step, self._history.slots)
         return self._history.sharding is None or bool(room and room.keeping)
 
-    def _keep_results(self, step: int, result_bytes: int) -> bool:
+    def _keep_results(self, step: int, result_bytes: int, room: float = inf) -> bool:
         """Returns False if a follower that is at work needs more than can be kept."""
-        fitting = KEPT_BYTES // max(result_bytes, 1)
+        fitting = int(min(KEPT_BYTES, room)) // max(result_bytes, 1)
         self.keep_from, self.all_keep_from, is_enough = step - 1, step - max(fitting, 1), True
         for agent in self.following:
             heartbeat = self._roster.heartbeats.get(agent)
@@ -441,6 +453,8 @@ class Cover:
 
     def _at_work(self, agent: int) -> bool:
         heartbeat = self._fresh(agent)
+        if self._history.sharding:  # For it to start afresh would end a view within a step.
+            return warming.has_followed(heartbeat)
         return heartbeat is not None and (
             heartbeat.activity.passing or heartbeat.activity.unhurried
         )

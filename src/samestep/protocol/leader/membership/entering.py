@@ -7,8 +7,9 @@
     have had two                seated, in a further view     pieces too
 
 So it fetches the state and proves itself while the others compute one step, whose new weights it
-gets as they do. Nobody keeps a result for it. A machine that still has some workers stays in, with
-fewer slots until the new ones have entered. See journal/entering.md.
+gets as they do. Nobody keeps a result for it, unless it must warm up first (`warming.py`).
+A machine that still has some workers stays in, with fewer slots until the new ones have entered.
+See journal/entering.md.
 """
 
 from collections.abc import Sequence
@@ -21,7 +22,7 @@ from samestep.core.messages.agents import Heartbeat, Trust
 from samestep.core.roles import Role
 from samestep.core.shards.turns import in_turns
 from samestep.protocol.layout import keeps_start
-from samestep.protocol.leader.membership import first_rank
+from samestep.protocol.leader.membership import first_rank, warming
 from samestep.protocol.leader.membership.cover import Cover
 from samestep.protocol.leader.recovery.plan import Recovery
 from samestep.protocol.leader.recovery.shards import budget, shortfall
@@ -42,15 +43,21 @@ def starting(
     was, will_be = _first_ranks(view.machines), _first_ranks(machines)
     was |= {agent: first for agent, (first, _) in term.invitations.open.items()}
 
+    follows = follows_first(term, cover, view)
+
     def is_ready(heartbeat: Heartbeat) -> bool:
         """A worker that waits in `join` may be started again if it gets another rank."""
         agent = heartbeat.machine.id
         if first_rank.starts_again(heartbeat, machines):  # A wait costs less than a replay.
             return first_rank.leaves_one([term.roster.heartbeats[x.id] for x in machines], machines)
+        if warming.has_followed(heartbeat) and (
+            agent in view.behind or heartbeat.step < plan.start
+        ):
+            return agent in cover.level or agent not in view.behind
         if any(heartbeat.trust):
             return agent in term.members and heartbeat.step == plan.start
         keeps = agent in was and keeps_start(term.roster.policy, was[agent], will_be[agent])
-        return heartbeat.activity.joining and keeps
+        return heartbeat.activity.joining and keeps and not follows
 
     behind = tuple(agent for agent in plan.needy if not is_ready(term.roster.heartbeats[agent]))
     rest = [each for each in machines if each.id not in behind]
@@ -66,7 +73,7 @@ def without_entered(
     if not (term.history.sharding and is_live and cover.is_on(plan.start)):
         return plan
     kept = (each for each in term.member_heartbeats if not first_rank.starts_again(each, machines))
-    level = (each for each in kept if each.step == plan.start and each.trust)
+    level = (x for x in kept if x.trust and (x.step == plan.start or warming.has_followed(x)))
     entered = {each.machine.id for each in level if min(each.trust) >= Trust.UPDATE_UNTESTED}
     return plan._replace(needy=tuple(each for each in plan.needy if each not in entered))
 
@@ -84,11 +91,27 @@ def best_witness(term: Term, view: View, dealt: Sequence[int]) -> int | None:
     return next(machine.id for machine, spans in turns if spans and not spans[0][0])
 
 
-def is_due(term: Term, cover: Cover, view: View) -> bool:
-    """Whether a machine that is behind waits in `join`."""
-    starting = cover.roles.having(Role.STARTING) if view.shards else ()
-    heard = map(term.roster.heartbeats.get, starting)
-    return any(each and each.view == view.number and each.activity.joining for each in heard)
+def follows_first(term: Term, cover: Cover, view: View) -> bool:
+    has_room = warming.room(term.history, view) > 0
+    return has_room and warming.takes_long(term.member_heartbeats, cover.lateness.usual_s)
+
+
+def review(term: Term, cover: Cover, view: View, step: int) -> str:
+    """Call before each step. Lets machines follow, or says why they need a view."""
+    if view.shards is None:
+        return ""
+    if cover.recall_level(step):
+        return "new workers have caught up"
+    heard = map(term.roster.heartbeats.get, sorted(cover.roles.having(Role.STARTING)))
+    ready = [x.machine.id for x in heard if x and x.view == view.number and x.activity.joining]
+    if ready and not follows_first(term, cover, view):
+        return "new workers have called `join`"
+    # A checkpoint waits for followers, so further ones wait for it.
+    schedule = term.checkpoint_schedule
+    is_due = cover.owes_passes and schedule.due(term.roster.policy, term.port.date())
+    for agent in () if is_due else ready:
+        cover.roles.let_go(agent)
+    return ""
 
 
 def counts(term: Term, cover: Cover, view: View, step: int) -> tuple[int, ...] | None:

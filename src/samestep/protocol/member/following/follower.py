@@ -8,9 +8,12 @@ repeats slot 0 of one committed step, as its proof. See `protocol.leader.integri
 
 from collections.abc import Callable
 
+from samestep.core.entries import StateSource, View
 from samestep.core.messages.agents import Action, KnownWork
+from samestep.core.messages.shards import NewWeights
 from samestep.core.messages.workers import Result
 from samestep.protocol.halt import left_early
+from samestep.protocol.layout import keeps_role
 from samestep.protocol.leader.steps.deadlines import LATE_DEADLINES, start_s
 from samestep.protocol.member.admission import admit_worker
 from samestep.protocol.member.context import Context
@@ -89,13 +92,30 @@ class Follower:
             for worker in workers:
                 worker.compare_pass(worker.run, parcel.voted)
                 worker.weigh_proof(known or {})
+            self._give_weights(parcel)
             return parcel
         return None
+
+    def goes_on(self, view: View) -> bool:
+        """Whether it has followed a sharded job, and its workers can catch up in this view."""
+        context, workers = self._context, self._context.local_workers.all
+        is_live = view.source is StateSource.LIVE and not view.ahead and context.step <= view.start
+        if not (view.shards and is_live and self._heartbeats.followed and workers):
+            return False
+        keeps_rank = keeps_role(workers[0].started_as, int(view.machines[0] != context.me))
+        return keeps_rank and all(each.can_donate for each in workers)
 
     def tick(self) -> None:
         self.fetcher.tick()
         self._context.following_at = max(self._context.following_at, self.fetcher.heard_at)
         self._evict_stuck_workers()
+
+    def _give_weights(self, parcel: Parcel) -> None:
+        """Each names the weights that it applies to, so a worker that had missed one would end."""
+        for each in lendable(self._port, [x for x in parcel.items if x.spec.piece is not None]):
+            assert each.spec.is_difference and each.spec.piece is not None
+            for worker in self._context.local_workers.all:
+                self._port.workers.send(worker.local_rank, NewWeights(each.spec.piece), each.data)
 
     def _report_if_caught_up(self) -> None:
         context = self._context
@@ -138,7 +158,7 @@ def deliver(
 ) -> bool:
     """Returns False if a run waits for a result that is not among these."""
     unserved = [(worker, run) for worker, run in runs if run.parcel_from != sender]
-    lent = lendable(port, results) if unserved else []
+    lent = lendable(port, [x for x in results if x.spec.piece is None]) if unserved else []
     for worker, run in unserved:
         run.parcel_from = sender
         for result in lent:

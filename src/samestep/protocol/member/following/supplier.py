@@ -75,7 +75,9 @@ class Supplier:
             self._chain = []  # No newcomer may begin before a step that has recalled followers.
         context, directive = self._context, self._context.directive
         workers = context.local_workers.present
-        if not (context.attempt and all(x.since == step and not x.trusted for x in workers)):
+        is_new = context.attempt and all(x.since == step and not x.trusted for x in workers)
+        is_wanted = not self._is_sharded or directive.entering.keys() < {*directive.following}
+        if is_wanted and not is_new:
             of_pass = Findings(names=voted.names, layers=voted.layers)
             self._kept[step] = Parcel(context.me.id, step, parcels.set_aside(results), of_pass)
         for machine in self._askers.pop(step, ()):
@@ -102,6 +104,8 @@ class Supplier:
         context, directive = self._context, self._context.directive
         if self._copies_at != context.step and context.me.id in directive.donors.values():
             self._copies_at = context.step
+            self._ask_for_state()
+        elif self._is_sharded and self.owes_state:
             self._ask_for_state()
 
     def donated(self, donation: Donation, state: Bytes) -> None:
@@ -138,6 +142,10 @@ class Supplier:
             self._askers[None][machine] = None
             self._ask_for_state()
 
+    @property
+    def _is_sharded(self) -> bool:
+        return bool(self._context.view and self._context.view.shards)
+
     def _is_offered(self, step: int) -> bool:
         return label_of_state(step) in self._context.swarm.of_kind(_KIND)
 
@@ -152,6 +160,8 @@ class Supplier:
         """The last trusted worker has the memory ready. The step goes on while the copy travels."""
         holders = [x for x in self._context.local_workers.all if x.can_donate and not x.ahead]
         trusted = [worker for worker in holders if worker.trusted]
+        if self._is_sharded and any(worker.run for worker in trusted):
+            return  # Its step function may have moved the weights for a moment.
         if trusted and not any(worker.donating for worker in trusted):
             trusted[-1].begin_donation(self._context.step)
             step, past = self._context.step, self._context.directive.past
@@ -174,7 +184,7 @@ def with_key_list(results: list[Item]) -> list[Item]:
     """`map_reduce` tells a rank with no slot which keys there are. Its step may have had none."""
     if any(KEY_LIST in names_in(result) for result in results):
         return results
-    keys = sorted(key for result in results for _, key in names_in(result))
+    keys = sorted(key for x in results if x.spec.piece is None for _, key in names_in(x))
     text = np.frombuffer(json.dumps(keys).encode(), np.uint8)
     spec = Spec(*KEY_LIST, "broadcast", "uint8", text.shape, False, (), 0, 1)
     return [*results, Item(spec, text)]
