@@ -55,6 +55,7 @@ The resume still replays one step. To replay none it would have to go without it
 ## Wrong guesses
 
 - A pause's checkpoint can be recorded after a later view, and [would have vouched for that view's copies](bugs/a-late-checkpoint-vouches-for-a-copy.md).
+- A resumed program that has been edited would have had its state recorded before its first commit. Had that step failed, the old program could not have gone on. So it has no pause, nor does a review.
 - A closing vote freed the agent's arena, for the code after the loop. In a pause that would have cost the next step all its pages.
 - The usual step leaves out steps whose dealing changed, which would have been most of them. A commit now says that it had a pause.
 - Shares were first judged late while their step still ran, which gave a slow machine less time than before.

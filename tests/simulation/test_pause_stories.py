@@ -215,3 +215,12 @@ def test_a_stop_that_is_too_late_to_save_does_not_displace_a_slow_save(sharded):
         give_notice(job, agent, 0.6 * save_s)
     job.world.run(0.6 * save_s)
     assert second in history.checkpoints and history.checks.provable >= second
+
+
+def test_an_edited_program_records_no_state_before_its_first_commit(job):
+    history, step = job.referee.history, job.referee.history.cursor + 1
+    with patch.object(History, "is_unproven", True):
+        schedule_of(job).hasten()
+        comes_to(job, step)
+        job.world.run(0.3)
+        assert directive(job).save and history.checks.step < step == history.cursor

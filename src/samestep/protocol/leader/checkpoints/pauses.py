@@ -36,7 +36,10 @@ class Pauses:
     def review(self, step: int, *, is_due: bool) -> None:
         """Call before any worker can have begun the step."""
         term, cover, schedule = self._term, self._cover, self._term.checkpoint_schedule
-        is_new = term.recorded_state(step) is None and step not in term.history.marked
+        history = term.history
+        is_new = term.recorded_state(step) is None and step not in history.marked
+        # The step may yet refuse an edited program or end a review badly, and must leave no state.
+        is_new &= not (history.is_unproven or history.suspects.in_review)
         is_plain = cover.is_on(step) and not (cover.owes_passes or term.stop_requested)
         is_wanted = is_due or schedule.needs_check(step)
         is_wanted = is_wanted and (self._is_patient or self._would_be_short(step))
