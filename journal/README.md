@@ -105,6 +105,8 @@ Each file here records one design decision: the problem, the options with their 
 - [The redesigns on real machines](real-machines.md)
 - [Changing the machines without a roll call](changes.md)
 - [A checkpoint that churn has made overdue](overdue-checkpoints.md)
+- [The ranks compare their states before the step that saves](pauses.md)
+- [A pool chooses how often it saves](checkpoint-period.md)
 - [Running a pool from its store's URL](running-a-pool-from-its-url.md)
 - [Slots that move, and zones that nobody named](slots-and-zones.md)
 - [Which spare may take a lost machine's place](spare-sizes.md)
