@@ -67,6 +67,14 @@ Passes, evaluations and new workers are left to the deadlines.
 A machine that is slow but moves is still waited for, until the pace gives it fewer slots. To replace it would cost more than that one wait, and would teach the pace nothing.
 To take its slots and leave it its vote was not built.
 
+## Trials in a view's first step
+
+Every holder tried the update there, in case an owner was new, which is three times the usual trial. Under churn most steps are the first of a view.
+On 32 real machines the usual trial ended 1 to 2 s after the norm on the median machine, and 3 to 5 s after it on the slowest, whose vote the commit awaits.
+
+Now a holder tries another's piece only if that owner has yet to update any since its workers came (`Pieces.doubted`). A new holder that owns none tries all of its own. So a loss, a departure and an entry
+cost no further trial, and a seating only those of the newcomer's pieces. After a restore all are new, as before. The tests count the trials, and no step was timed.
+
 ## Tests
 
 `tests/simulation/test_sharded_loss_stories.py` counts slots and seconds, also for an owner that wakes too late, and catches a run that goes on after its subtrees were freed.

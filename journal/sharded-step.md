@@ -19,7 +19,7 @@ it holds, so a new holder fetches while the step computes, and never has to catc
 of processor time a step on trials, and 0.18 to 0.20 s on updates, in five runs. That is 6.3 ns for a tried element. At the large target's
 1.6 billion weights on 25 machines, it would be 0.4 s of one core, in a step of about 40 s.
 
-At the first step of a view, every holder tries the update. So a program whose update depends on its rank, or a
+At a job's first step, and [when an owner is new](sharded-losses.md#trials-in-a-views-first-step), every holder tries the update. So a program whose update depends on its rank, or a
 restored worker that has lost something, stops the job before a commit. At other steps the copies check each other afterwards.
 
 **The agent deals the work.** A worker's run outlives an aborted attempt, while the next view may give its machine other

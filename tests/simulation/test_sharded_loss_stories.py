@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from samestep.core.entries import Policy, StateSource
+from samestep.core.messages.shards import Update, Writing
 from samestep.protocol.member.worker_run import WorkerRun
 
 from .churn import ChurnAgent, SlowWorker
@@ -242,6 +243,36 @@ def test_a_run_whose_subtrees_were_freed_begins_again():
     fail_a_link()
     with plant(WorkerRun.spend, stays_unspent), pytest.raises(AssertionError):
         fail_a_link()
+
+
+def trials(job, step):
+    """By piece, the machines that try its update in this step."""
+    found = defaultdict(set)
+
+    def note(_sender, worker, message):
+        if isinstance(message, Update) and message.writing is Writing.NOWHERE:
+            found[message.piece].add(job.world.processes[worker].agent)
+
+    job.reach(step)
+    job.world.on_send = note
+    job.reach(step + 1)
+    return found
+
+
+def test_after_a_loss_only_a_pieces_owner_tries_its_update():
+    job = Pool(memory=2 * GRADIENT)
+    job.kill(job.agents()[3])
+    assert {*map(len, trials(job, STEP).values())} == {1}
+
+
+def test_a_new_holders_first_update_is_compared_before_the_commit():
+    job = Pool(memory=2 * GRADIENT, copies=MACHINES)
+    job.world.run(1)
+    (agent := job.agents()[3]).local_workers[0].crash()
+    assert job.world.run(10, lambda: job.history.view.behind)
+    assert job.world.run(300, lambda: len(job.history.view.shards.placement.seats) == MACHINES)
+    tried = trials(job, job.history.cursor).values()
+    assert any(agent in each and len(each) > 1 for each in tried)
 
 
 def test_a_holder_that_exits_before_a_voter_has_heard_of_the_change_costs_no_roll_call():

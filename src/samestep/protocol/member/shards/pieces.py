@@ -8,7 +8,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from samestep.core.blocks import Block
-from samestep.core.entries import Budget, Footprint, Machine, Placement, View
+from samestep.core.entries import Budget, Footprint, Machine, Placement, StateSource, View
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Directive
 from samestep.core.messages.shards import Declared, PieceDone, Totals
@@ -43,6 +43,7 @@ class Pieces:
         self.held: dict[int, Held] = {}
         self._writers: dict[int, Worker] = {}
         self._seat: tuple[View, int | None] | None = None
+        self._proven: set[int] = set()  # The agents whose present workers have updated pieces.
 
     @property
     def stock(self) -> set[int]:
@@ -73,6 +74,19 @@ class Pieces:
         balance = directive.counts is not None or bool((x := self._workers.start) and x.balance)
         return plan(*cut, stock, contributors(view, view.behind), directive.slots, balance=balance)
 
+    def doubted(self, updated: list[int]) -> list[int]:
+        """Which of its pieces it must try, so that each new holder's update is compared in time.
+
+        Other copies are compared only after the commit. See journal/sharded-losses.md.
+        """
+        assert self._seat is not None
+        view, place = self._seat
+        machines = enumerate(contributors(view, view.behind))
+        new = {at for at, each in machines if each.id not in self._proven}
+        if place in new and all(self.owners[piece] != place for piece in updated):
+            return updated
+        return [piece for piece in updated if self.owners[piece] in new]
+
     def declare(self, declared: Declared) -> None:
         """Raises `MustHalt` unless the job's state is cut in this way."""
         self.is_declared, sharding = True, declared.sharding
@@ -89,6 +103,11 @@ class Pieces:
         """Raises `MustHalt` as `declare` does."""
         if not view.start:  # They may have been made from another initial state.
             self.held, self._writers = {}, {}
+        follows = self._seat is not None and self._seat[0].number + 1 == view.number
+        is_live = follows and view.source is StateSource.LIVE and view.start > 0
+        # The view does not say which machine has one new worker among several.
+        same = {x.id for x in view.machines if is_live and (x.workers == 1 or not view.restores)}
+        self._proven &= same.difference(view.needy, view.behind)
         self._seat = view, place
         self._place()
         if place is not None:
@@ -109,6 +128,9 @@ class Pieces:
         """The step is committed. The caller must at once `write` each piece that it changes."""
         self.step, self._writers = self.step + 1, {}
         self.held = {piece: self.held[piece] for piece in self.owners}
+        if self.placement and self._seat and self.step == self._seat[0].start + 1:
+            machines = contributors(self._seat[0], self._seat[0].behind)
+            self._proven = {machines[place].id for place in self.placement.seats}
 
     def write(self, piece: int, worker: Worker, check: Callable[[PieceDone], None]) -> Answered:
         """Returns what takes the worker's answer. `check` raises if that is wrong."""

@@ -72,7 +72,7 @@ class ShardedStep:
         gauge: Gauge,
         on_result: Callable[[Spec, Bytes, int], None],
     ) -> None:
-        self.doubts = False  # Whether every holder tries the update, since an owner may be new.
+        self.doubts = False  # Whether every holder tries the update. See also `Pieces.doubted`.
         self.has_copy: Callable[[], bool] = lambda: False  # Of the state, for new workers.
         self._had_copy: bool | None = None
         self.gaps: dict[int, int] = {}  # By piece, those that a worker has yet to explain.
@@ -167,7 +167,8 @@ class ShardedStep:
         else:
             self._awaited.add(WEIGHTS)
             self._updated = pieces
-            self._tried = dict.fromkeys(owned + held * self.doubts)
+            doubted = held if self.doubts else self._pieces.doubted(held)
+            self._tried = dict.fromkeys(owned + doubted)
             self._untried = list(self._tried)
             self._review_weights()
 
