@@ -37,7 +37,8 @@ class SteadyWorker(SlowWorker):
     def _claims(self, go):
         for slots in super()._claims(go):
             if slots:
-                self._due_s = 50 if (self.step, *slots) == self.job.long_slot else SLOT_S
+                is_long = (self.step, *slots) == self.job.long_slot
+                self._due_s = 50 if is_long else SLOT_S * self.agent.home.slowness
                 self.job.computed[self.step][self.agent].update(slots)
             yield slots
 
@@ -285,3 +286,10 @@ def test_a_holder_that_exits_before_a_voter_has_heard_of_the_change_costs_no_rol
         agent.member.unreachable(leaver.machine, "the other end closed the connection")
         job.reach(job.history.cursor + 1)
         assert job.history.view.number == number + 1
+
+
+def test_a_machine_that_only_seemed_to_hang_is_replaced_once():
+    job = Pool()
+    job.homes["a3"].slowness = 20
+    job.world.run(1500, lambda: job.history.cursor > STEP + 5)
+    assert sum("hung" in each.reason for each in job.history.recent_views) == 1

@@ -138,7 +138,7 @@ class CoverReview:
             return None
         if moves_keeper(term.history, policy, agents):
             return None
-        cover.hung_holders.replaced(step)
+        cover.hung_holders.replaced(agents, step)
         for each in hung:
             term.port.send(each.machine.id, Evict(term.directive.view, each.activity.busy))
         ranks = spell(rank for each in hung for rank in each.activity.busy)
