@@ -361,8 +361,7 @@ class Steps:
             )
             attempt.gauge.is_on = directive.audit is not None
             attempt.shards.has_copy = lambda: bool(context.transfer and context.transfer.has_copy)
-            attempt.shards.doubts = step == view.start or directive.witness is not None
-            attempt.shards.doubts |= directive.all_try
+            attempt.shards.doubts = directive.all_try
             attempt.shards.gaps = dict(directive.piece_gaps)
         saves_soon = (
             1 if self.supplier.gives_soon else self.checkpoints.saves_soon(plans.layout.view)
