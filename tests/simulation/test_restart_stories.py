@@ -11,7 +11,7 @@ from samestep.core.entries import StateSource
 from samestep.core.messages.blocks import BlockRequest
 from samestep.core.messages.shards import Declared
 from samestep.core.shards.placement import holders
-from samestep.protocol.member.shards.moves import TO_HOLD
+from samestep.protocol.member.shards import moves
 
 from .departures import give_notice
 from .roles import Arena
@@ -85,6 +85,21 @@ def test_a_resume_reads_no_piece_before_its_machine_has_the_weights():
     assert had_weights and all(had_weights)
 
 
+def test_a_resume_passes_pieces_on_while_it_reads_others():
+    def slowly(disk, step, digest, block, *rest):
+        def read():
+            own = disk.member.context.moves
+            waiting.append(bool(own.reading and own.asked))
+            get(disk, step, digest, block, *rest)
+
+        disk.after(5, read) if block.size == PIECE_BYTES else get(disk, step, digest, block, *rest)
+
+    get, waiting = ShardDisk.get, []
+    with patch.object(ShardDisk, "get", slowly), patch.object(moves, "AT_ONCE", 1):
+        restarted(3).reach(5)
+    assert waiting and waiting[0]
+
+
 def test_a_resume_keeps_its_workers_through_a_loss_while_it_reads():
     def slowly(disk, step, digest, block, *rest):
         disk.after(40 * (block.size == PIECE_BYTES), get, disk, step, digest, block, *rest)
@@ -156,7 +171,7 @@ class BusyAgent(SizedAgent):
         super().from_worker(worker, message, *data)
 
     def _in_turn(self, receive, message, payload):
-        if message.label.kind != TO_HOLD or isinstance(message, BlockRequest) or len(payload):
+        if message.label.kind != moves.TO_HOLD or isinstance(message, BlockRequest) or len(payload):
             return receive(message, payload)
         self._free_at = max(self._free_at, self.world.now) + self.PIECE_S
         return self.after(self._free_at - self.world.now, receive, message, payload)

@@ -7,7 +7,7 @@ gives a third as much for three copies, and a leaver's last copies are safe thre
 Owners ask for those before anything else, so no two machines wait for each other.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from functools import partial
 from itertools import accumulate
@@ -24,7 +24,7 @@ from samestep.protocol.member.shards.pieces import Held, Pieces
 from samestep.protocol.ports import MemberPort
 
 TO_HOLD, TO_SAVE = "piece", "piece to save"  # The kinds of labels.
-AT_ONCE = 8  # Pieces that one machine has asked for.
+AT_ONCE = 8  # Pieces that one machine has asked others for. It may read as many beside those.
 _LOST = "a machine lost a piece of the sharded state"
 
 
@@ -54,6 +54,10 @@ class Moves:
         self._view, self._machines = view, contributors(view, view.behind)
         is_start = pieces.step == view.start
         self._stock = view.shards.stock if view.shards and is_start else ()
+        self._sources = defaultdict[int, list[Machine]](list)
+        for each in self._stock:
+            for piece in each.pieces:
+                self._sources[piece].append(each.machine)
         self._copies = copies_within(view) if is_start else Counter()
         self._keepers = view.donors if view.source is StateSource.CHECKPOINT and is_start else ()
         self._saved = view.shards.saved if view.shards and is_start else 0
@@ -76,16 +80,18 @@ class Moves:
                 self._serve(label)
         missing = [x for x in self._pieces.missing if x not in self.asked] if self._step else []
         if self._swarm.is_coming(Label("state", self._step)):  # No slot can begin without that,
-            missing = list(filter(self._sources, missing))  # so a checkpoint's pieces come later.
+            missing = [x for x in missing if self._sources[x]]  # so a checkpoint's come later.
         missing.sort(key=lambda piece: (self._copies[piece], self._owner(piece) != self._me))
-        for piece in missing[: AT_ONCE - len(self.asked)]:
-            self._fetch(piece)
+        for piece in missing:
+            if len(self.reading if self._is_read_here(piece) else self.asked) < AT_ONCE:
+                self._fetch(piece)
 
     def _owner(self, piece: int) -> Machine:
         return self._machines[self._pieces.owners[piece]]
 
-    def _sources(self, piece: int) -> list[Machine]:
-        return [each.machine for each in self._stock if piece in each.pieces]
+    def _is_read_here(self, piece: int) -> bool:
+        is_fetched = self._sources[piece] or self._comes_by_owner(piece)
+        return not is_fetched and self._has_file(self._me)
 
     def _has_file(self, machine: Machine) -> bool:
         is_keeper = machine in self._keepers or machine.id not in self._view.needy
@@ -95,7 +101,7 @@ class Moves:
         """A checkpoint on the machine's own disk is nearer, and so is a store for another zone."""
         owner = self._owner(piece)
         is_read = bool(self._view.shared) and self._has_file(owner) and owner.zone == self._me.zone
-        is_outside = not self._copies[piece] and (is_read or bool(self._sources(piece)))
+        is_outside = not self._copies[piece] and (is_read or bool(self._sources[piece]))
         return is_outside and owner != self._me
 
     def _serve(self, label: Label) -> None:
@@ -123,10 +129,10 @@ class Moves:
         def arrived(data: Bytes) -> None:
             self._port.compute(lambda: Held(data, block_of(data)), keep)
 
-        sources = self._sources(piece)
+        sources = self._sources[piece]
         if self._me not in sources and self._comes_by_owner(piece):
             sources = [self._owner(piece)]
-        if not sources and self._has_file(self._me):
+        if self._is_read_here(piece):
             self._read(piece, keep)
         elif self._me in sources or not (sources or self._keepers):
             self._changed(_LOST)
