@@ -39,6 +39,21 @@ With `round_sums`, three copies and nine slots a machine, the budget keeps up to
 
 **What failed.** The room was first taken from what the budget had left over. That was always nothing, since a checkpoint's batches take all that is ample.
 
+### On real processes
+
+`python benchmarks/churn.py --seeds 701 702 --systems sharded --each`, once before and once after, on four cores of a busy host. All four runs had a fixed pool's bits.
+The later code also has other changes, to saves, resumes and entries. So only the first two rows are this change's, and their slots include the lost machines' own.
+
+| Seeds 701 and 702 | Before | After |
+| --- | --- | --- |
+| Steps' worth of slots repeated at their three and five unwarned losses | 3.05, 3.98 | 0.29, 1.29 |
+| Those losses' gaps beyond a usual step, in steps | 5.2, 4.7 | 0.7, 1.7 |
+| Steps in the hour | 49, 54 | 58, 55 |
+| Share of a fixed pool | 63%, 69% | 78%, 73% |
+
+**The aim of 80% is missed,** and torchft was not run. The worst loss left came in a step in which a machine entered, whose proof voids the kept runs.
+The short notices gained nothing that shows: they repeated 0.46 steps before, and 0.64 after.
+
 ## Options that lost
 
 These are argued from the timeline of a calm step on 32 real machines: subtrees end at about 7, 23 and 39 s, each takes about 8 s to send, and the commit comes at 63 s.
