@@ -51,7 +51,8 @@ The later code also has other changes, to saves, resumes and entries. So only th
 | Steps in the hour | 49, 54 | 58, 55 |
 | Share of a fixed pool | 63%, 69% | 78%, 73% |
 
-**The aim of 80% is missed,** and torchft was not run. The worst loss left came in a step in which a machine entered, whose proof voids the kept runs.
+**The aim of 80% is missed,** and torchft was not run. The worst loss left came in a step in which a machine entered.
+The simulator shows that too: the entrant is needy in the new view as well, so its donors leave their runs, and the witness may change. That is not mended.
 The short notices gained nothing that shows: they repeated 0.46 steps before, and 0.64 after.
 
 ## Options that lost
