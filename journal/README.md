@@ -86,6 +86,7 @@ Each file here records one design decision: the problem, the options with their 
 - [A bad hour on one host](churn.md)
 - [How a machine enters a sharded job](entering.md)
 - [Entrants: a ready newcomer has slots in the next step](entrants.md)
+- [A worker that a signal has stopped gets a machine's time-out](paused-workers.md)
 - [Going on without one machine](followers.md)
 - [Leaving with notice](leaving-with-notice.md)
 - [Comparing a lone survivor](lone-survivor.md)
@@ -159,6 +160,7 @@ Each file here records one design decision: the problem, the options with their 
 - [The large target on real machines](large-target.md)
 - [A sharded job lends its weights, and takes no snapshot](lent-weights.md)
 - [A sharded newcomer reads from everybody, and proves itself first](weights-from-everybody.md)
+- [A sharded job's newcomer follows while it compiles](warming-up.md)
 - [Where the pieces of sharded state lie](placement.md)
 - [What a sharded job's machine really holds](sharded-memory.md)
 - [A sharded step: the update comes before the commit](sharded-step.md)

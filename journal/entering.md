@@ -14,7 +14,7 @@ A machine with no slot is needed only at the end of a step. It has the others' w
 new weights as they do. So it is level at once, nobody keeps a result, and none of `member/following` has to know of pieces.
 A step always lasts longer than one copy of the weights takes, since the gradients must leave first.
 
-**What it does not hide.** The code between `join` and the loop, and a first call that compiles, must fit into that one step, or the
+**What it did not hide.** [The proof](weights-from-everybody.md) and [compiling](warming-up.md) have since been mended. The code between `join` and the loop, and a first call that compiles, must fit into that one step, or the
 step waits for the rest. The proof, which is one slot, comes after the body and so is added to the step. A machine that is merely late
 is still waited for: gradients are freed as they leave, so covering it would make every machine compute the step again.
 

@@ -22,7 +22,7 @@ So it needs no view of its own, and if it is late it simply goes on as a followe
 | A machine that has missed a pass supplies no follower with that step | Followers compare their passes with their supplier's. Before, no such machine could vote beside a follower, so an entry would have barred every cover in its step |
 | A machine that is level and not trusted yet keeps its slots across a view | A roll call takes it for one without a state |
 
-A sharded job cannot cover. There an entrant is `needy` as before, and has slots only if the entry, with its weights at 100 MB/s, should take under a quarter of a step. **So the large target gains nothing from this.**
+A sharded job cannot cover. There an entrant is `needy` as before, and has slots [only if that pays](weights-from-everybody.md#slots-in-the-first-step).
 
 Three smaller changes came from the same account.
 

@@ -17,3 +17,13 @@ In `test_block_stories.py` each of 16 donors gives exactly a sixteenth, for 1 to
 | Every newcomer reads from every donor | Sixteen newcomers would cost each of sixteen donors a whole vector |
 | The same for an unsharded job | Each donor would copy its state, where a sharded one only names its blocks |
 | A worker with slots proves itself first too | The proof may need a result that awaits those slots |
+
+## Slots in the first step
+
+The first two changes alone did not shorten that step in the stand-in: 90 s. Its weights are small, so its newcomers were [entrants](entrants.md) with slots, and the trace showed two costs of those.
+The proof came after the norm, and took 6 s. And the entrant's small subtrees come first in the sums, so the others waited 14 s for room. The large target had neither, since its entrants were ruled out by their size.
+
+Both now follow one rule. A sharded entrant has slots only if the busiest machine then has so many fewer that it pays for the proof, and for a quarter of the entry's time, which may be guessed wrong.
+Where memory limits the width, it gets only whole subtrees of that width, which come late. So a lone newcomer mostly has none, and a pool that doubles uses its newcomers at once, whatever its size.
+
+`experiments/mass_arrival.py` adds 16 real agents to 16, with 16 MiB of weights. Steps took 7.2 s before, 5.5 s as they entered, and then 4.5 s. The earlier source gave 7.1, 5.6 and 4.2 s, and the same chain of digests. Each is one run.

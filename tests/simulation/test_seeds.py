@@ -54,6 +54,7 @@ MUST_HAPPEN = {
         *("late machine covered", "follower taken back", "slots added by a worker that lingered"),
         "slots added after the body had returned",
     },
+    "warming": {"follower taken back", "proof by a follower", "state for a follower"},
     "sums": {
         *("holder left behind within a step", "run with kept subtrees", "run with freed subtrees"),
         "notice",
@@ -109,6 +110,7 @@ _QUICKLY_FOUND = {
             ("entrants", 0, 450),
             ("dealings", 0, 600),
             ("sums", 0, 300),
+            ("warming", 0, 300),
             ("changes", 0, 600),
             ("pauses", 0, 300),
             ("alone", 0, 450),
