@@ -27,3 +27,17 @@ Both now follow one rule. A sharded entrant has slots only if the busiest machin
 Where memory limits the width, it gets only whole subtrees of that width, which come late. So a lone newcomer mostly has none, and a pool that doubles uses its newcomers at once, whatever its size.
 
 `experiments/mass_arrival.py` adds 16 real agents to 16, with 16 MiB of weights. Steps took 7.2 s before, 5.5 s as they entered, and then 4.5 s. The earlier source gave 7.1, 5.6 and 4.2 s, and the same chain of digests. Each is one run.
+
+## Measured in the stand-in
+
+Six machines, 50 million parameters, a clock of 4 and two copies, on four cores of a busy host. One machine is lost, and returns. Seconds are the target's, each row is one run, and other changes lie between the rows. Both had the same digest.
+
+| | A plain step of five | The newcomer's first | Its second | Its third, in which it gets pieces | Its fourth |
+| --- | --- | --- | --- | --- | --- |
+| From everybody, with slots | 66.8 | 79.5 | 62.0 | 75.3 | 63.1 |
+| And the rule for slots | 63.4 | 70.1 | 60.0 | 69.0 | 57.7 |
+
+So an entry still costs a tenth of a step there, where each of five donors gives a fifth of the weights on a full link. No entry was timed at the target's size.
+
+**Its pieces still slow one step,** by 9 s here. They are two vectors here, and 0.6 at the target, which is about what a link can carry before the first gradients leave. Not built: giving it pieces in its idle first step, as a holder that owns none.
+When a pool doubles, that would leave some pieces only with workers that are not yet trusted.

@@ -1,4 +1,4 @@
-"""A sharded job whose workers are slow in their first slot, where they pass the trap `compiling`."""
+"""A sharded job whose workers are slow in their first slot, which has the trap `compiling`."""
 
 import hashlib
 import json
