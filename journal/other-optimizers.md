@@ -31,6 +31,9 @@ Three checks keep that from giving other weights than plain PyTorch:
 2. **Each update** must leave the replica's groups and attributes as a step with no tensor leaves them. That catches a shared estimate, even one that begins late.
 3. **If the trial's fifth step,** which has no gradients, moves anything, then a real step in which a parameter has no gradient is refused.
 
+The trial, and the update that shows a state's form, use the optimizer as it was in the job's first state. A first version used the restored one,
+and would have refused every replacement worker of an optimizer that makes its state only at a count of 1.
+
 What is left: a `step` that couples tensors only through local variables, and only after its fourth step. The manual says so.
 
 ## Its state
@@ -38,3 +41,18 @@ What is left: a `step` that couples tensors only through local variables, and on
 A piece has arrays of fixed shapes. An unknown state also has plain numbers, lists, and tensor subclasses.
 It is flattened as a checkpoint's values are, and the tree goes into one more array, as text with room to grow.
 Keeping the tree in each worker instead would need a trial update of each tensor in every new worker, and `export` could not rebuild the state.
+
+## A sweep
+
+The 131 optimizers of `pytorch_optimizer` 4.1.2 and transformers' Adafactor each ran 14 steps on a small model, in pieces and plainly.
+22 do not run plainly with a list of parameters and a rate, and are left out.
+
+| Version | The same bits | Other random numbers | Refused | Other bits |
+| --- | --- | --- | --- | --- |
+| First | 82 | 1 | 24 | 3 |
+| With strides, and with entries of `state` that belong to no parameter | 87 | 1 | 22 | 0 |
+| With both runs of the trial seeded alike | 87 | 4 | 19 | 0 |
+
+The three with other bits keep what `eigh` or `qr` returns, which lies by columns. The piece gave it back by rows, and a product then rounds otherwise.
+The trial had not seen that, since it kept the state as tensors. It now packs the state between its steps, as a holder does.
+Most of the 19 use a sum over all tensors, as Prodigy and D-Adaptation do, or keep objects in their state.

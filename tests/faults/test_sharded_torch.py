@@ -108,7 +108,7 @@ def test_kills_a_lost_machine_and_a_resize_change_no_bit(
     ("optimizer", "beside"),
     [
         ("Muon", "WithDefaults"),
-        ("AdamW", "Warming"),
+        ("AdamW", "Rotating"),
         ("Adagrad", "Trusting"),
         ("SGD", "eight_bits"),
     ],

@@ -71,6 +71,21 @@ class Splitting(optim.SGD):
         return super().step(closure)
 
 
+class Rotating(optim.SGD):
+    """It keeps a matrix by columns, and counts its steps under a key that is no parameter."""
+
+    @torch.no_grad()
+    def step(self, closure=None):
+        self.state["steps"] = self.state.get("steps", 0) + 1
+        for each in (x for x in self.param_groups[0]["params"] if x.grad is not None):
+            if each.ndim == 2:
+                if self.state["steps"] % 5 == 1:
+                    self.state[each]["basis"] = torch.linalg.eigh(each.grad.T @ each.grad)[1]
+                basis = self.state[each]["basis"]
+                each.grad.copy_((each.grad @ basis).tanh() @ basis.T + basis.sum(0))
+        return super().step(closure)
+
+
 def has_torchao():
     """The Makefile installs it apart."""
     if (apart := os.path.join(sys.prefix, "apart")) not in sys.path:

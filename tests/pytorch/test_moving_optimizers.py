@@ -10,7 +10,7 @@ import samestep
 from samestep.core.errors import SamestepError, UsageError
 from samestep.state import piece_file, safetensors_file
 from samestep.state.torch.outline import OUTLINE, outlined
-from samestep.state.torch.packed import entry_of
+from samestep.state.torch.packed import Packed, entry_of
 from samestep.storage.checkpoint_reader import new_bytes
 
 torch = pytest.importorskip("torch")
@@ -37,6 +37,7 @@ KINDS = {
     "NAdam": lambda model: optim.NAdam(model.parameters()),
     "Warming": lambda model: kinds.Warming(model.parameters()),
     "Trusting": lambda model: kinds.Trusting(model.parameters()),
+    "Rotating": lambda model: kinds.Rotating(model.parameters(), 0.1),
     "8 bits": lambda model: kinds.eight_bits([model[0].weight]),
 }
 
@@ -73,7 +74,8 @@ def taken_out(holders, optimizer):
         pytest.param(kind, way, marks=[pytest.mark.slow] * (kind == "8 bits"))
         for kind in KINDS
         for way in ("own", "file", "export", "dcp", "flat")
-        if kind != "Trusting" or way not in ("dcp", "flat")  # It has a list of tensors.
+        # DCP takes no list of tensors and no count for all, and an export keeps no strides.
+        if way in {"Trusting": "own file export", "Rotating": "own file"}.get(kind, way)
     ],
 )
 def test_training_goes_on_in_pieces_and_then_in_plain_torch(kind, way, tmp_path):
@@ -87,15 +89,14 @@ def test_training_goes_on_in_pieces_and_then_in_plain_torch(kind, way, tmp_path)
         optimizer.load_state_dict(source["optimizer"])
     else:
         load_optimizer(model, optimizer, source)
-        assert not any(
-            map(torch.is_tensor, (y for x in optimizer.state.values() for y in x.values()))
-        )
+        assert not Packed.of(dict(enumerate(optimizer.state.values()))).arrays
     (holders := Holders(model, [optimizer])).step(range(3, 6))
-    assert not dict.keys(optimizer.state)
+    common = dict(dict.items(optimizer.state))
+    assert common == ({"steps": 6} if kind == "Rotating" else {})
     last, groups = KINDS[kind](model), first.state_dict()["param_groups"]
     for group, own in zip(groups, optimizer.param_groups, strict=True):
         group |= {key: own[key] for key in own.keys() - {"params"}}
-    last.load_state_dict({"state": taken_out(holders, optimizer), "param_groups": groups})
+    last.load_state_dict({"state": taken_out(holders, optimizer) | common, "param_groups": groups})
     step_plainly(model, [last], range(6, 9))
     step_plainly(plain, [first], range(3, 9))
     assert same_weights(model, plain)

@@ -5,14 +5,19 @@ from types import SimpleNamespace
 import pytest
 
 from samestep.core.errors import UsageError
+from samestep.state.state import State
+from samestep.worker.sharded.holder import Holder
+from samestep.worker.sharded.sharded import Link
 
 torch = pytest.importorskip("torch")
 
 from torch import nn, optim  # noqa: E402
 
+from samestep.torch.sharded.optimizer import ShardedOptimizer  # noqa: E402
 from tests.pytorch import optimizer_kinds as kinds  # noqa: E402
 from tests.pytorch.in_pieces import (  # noqa: E402
     Holders,
+    gradients_of,
     new_model,
     same_weights,
     step_plainly,
@@ -26,6 +31,7 @@ TAKEN = {
     "named": lambda model: [kinds.Warming(model.named_parameters())],
     "from scratch": lambda model: [kinds.Trusting(model.parameters())],
     "restless": lambda model: [kinds.Restless(model.parameters())],
+    "with a basis": lambda model: [kinds.Rotating(model.parameters(), 0.1)],
     "by shape": lambda model: [kinds.Splitting(model.parameters())],
     "with state from its constructor": lambda model: [
         optim.Adagrad(model.parameters(), initial_accumulator_value=0.5)
@@ -99,10 +105,17 @@ REFUSED = {
         "of '1.bias'",
     ),
     "a variable": (lambda _, __, model: model[2].bias.mul_(0.5), "of '2.bias'"),
-    "noise": (lambda _, own, __: scaled(own, lambda *_: torch.rand(())), "random numbers"),
+    "one draw for all": (
+        lambda _, own, __: torch._foreach_mul_([x.grad for x in own], float(torch.rand(()))),
+        "of '0.bias'",
+    ),
     "a shared estimate": (
         lambda self, own, _: self.param_groups[0].update(d=float(own[0].grad.sum())),
         r"changes its param_groups\[0\]\['d'\]",
+    ),
+    "state on a parameter": (
+        lambda _, own, __: setattr(own[0], "last", own[0].grad.clone()),
+        "keeps state in attributes of '0.weight'",
     ),
     "the model": (lambda self, *_: self.model.eval(), "attribute 'model'"),
     "an inner optimizer": (lambda self, *_: self.inner.step(), "another optimizer"),
@@ -120,6 +133,24 @@ def test_a_step_that_needs_more_than_one_tensor_is_refused_and_changes_nothing(k
         Holders(model, [stepping(change)(model)])
     assert same_weights(model, new_model()) and model.training
     assert all(each.grad is None for each in model.parameters())
+
+
+def test_a_worker_that_is_restored_to_a_later_count_still_starts():
+    optimizer = kinds.Rotating((model := new_model()).parameters())
+    shards = ShardedOptimizer(model, [optimizer], State({}), lambda: None)
+    optimizer.state["steps"] = 3
+    shards.begin(3, 3)
+    link = Link.of(shards.sharded)
+    assert Holder(None, link.weights, link._first, 0, 1).size_of(0) > 160 * 160 * 4
+
+
+def test_noise_that_is_drawn_for_each_tensor_is_taken():
+    model, noisy = new_model(), stepping(lambda _, own, __: scaled(own, lambda *_: torch.rand(())))
+    holders = Holders(model, [optimizer := noisy(model)])
+    optimizer.param_groups[0]["lr"] = 1
+    holders.step([0])
+    factors = (new_model()[0].bias - model[0].bias) / gradients_of(model, 0)["0.bias"]
+    assert 0 < factors.median() < 1 and factors.std() < 1e-3
 
 
 def test_a_shared_value_that_comes_late_is_refused_then():

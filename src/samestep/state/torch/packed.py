@@ -1,7 +1,8 @@
 """Any optimizer's state for one parameter, as the arrays of a piece.
 
-Its tensors lie under their own names. `FORM` has the rest as text: containers, plain numbers, and
-the class of a wrapper such as torchao's 8-bit moments. So it is read back without the optimizer.
+Its tensors lie under their own names. `FORM` has the rest as text: containers, plain numbers,
+strides, and the class of a wrapper such as torchao's 8-bit moments. So it is read back without the
+optimizer.
 """
 
 import json
@@ -12,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from samestep.device.arrays import copy
-from samestep.state.tensors import imported_torch, tensor_view
+from samestep.state.tensors import imported_torch, is_tensor, tensor_view
 from samestep.state.tree import Builder, Flattener
 
 FORM = "samestep.form"
@@ -21,7 +22,18 @@ STARTED = "started"
 MASTER = "master"  # The float32 weights of a bfloat16 parameter.
 
 
-class _Reshaping(Builder):
+class _AsItWas(Builder):
+    def __init__(self, arrays: dict[str, NDArray[Any]], strides: dict[str, list[int]]) -> None:
+        super().__init__(arrays)
+        self._strides = strides
+
+    def build_array(self, stored: str, source: NDArray[Any], tensor: bool) -> Any:
+        """A product gives other bits for a transposed matrix, such as those that `eigh` returns."""
+        built = super().build_array(stored, source, tensor)
+        if is_tensor(built) and stored in self._strides:
+            return built.new_empty_strided(built.shape, self._strides[stored]).copy_(built)
+        return built
+
     def view(self, stored: str, dtype: str, shape: list[int]) -> NDArray[Any]:
         """`piece_file.joined` gives a parameter's shape to whatever has its size."""
         return super().view(stored, dtype, shape).reshape(shape)
@@ -35,7 +47,11 @@ class Packed(NamedTuple):
     def of(cls, entry: dict[str, Any]) -> "Packed":
         """Its arrays view the entry's tensors."""
         flat = Flattener()
-        return cls(json.dumps(flat.flatten(entry, "")).encode(), flat.arrays)
+        tree = flat.flatten(entry, "")
+        tensors = ((name, x) for name, x in flat.sources.items() if is_tensor(x))
+        strides = {name: x.stride() for name, x in tensors if not x.is_contiguous()}
+        strides = {name: each for name, each in strides.items() if all(each)}
+        return cls(json.dumps([tree, strides]).encode(), flat.arrays)
 
     @classmethod
     def in_piece(cls, arrays: Mapping[str, NDArray[Any]]) -> "Packed":
@@ -43,7 +59,8 @@ class Packed(NamedTuple):
 
     def entry(self) -> dict[str, Any]:
         """A copy, on the CPU."""
-        built: dict[str, Any] = _Reshaping(self.arrays).build(json.loads(self.form))
+        tree, strides = json.loads(self.form)
+        built: dict[str, Any] = _AsItWas(self.arrays, strides).build(tree)
         return built
 
     def blank(self) -> "Packed":

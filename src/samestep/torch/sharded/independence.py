@@ -5,6 +5,7 @@ the program's own parameters have small tensors in place of their weights. So th
 plain PyTorch's, even if `step` knows a parameter by its identity, its place or a global variable.
 """
 
+import json
 from collections.abc import Iterator
 from contextlib import contextmanager, nullcontext
 
@@ -14,6 +15,7 @@ from torch.optim import Optimizer
 
 from samestep.core.errors import UsageError
 from samestep.device.arrays import copy_of
+from samestep.state.tensors import parameters_of
 from samestep.state.torch.packed import Packed
 from samestep.torch.inventory import Names
 from samestep.torch.sharded.first_state import FirstState
@@ -22,7 +24,7 @@ from samestep.torch.sharded.parameters import working_dtype
 from samestep.torch.sharded.replica import Replica, cannot_divide
 from samestep.torch.shared.rules import State
 from samestep.torch.shared.trials import sample
-from samestep.worker.seeding import generators_kept
+from samestep.worker.seeding import generators_kept, seed_generators
 
 _LONGEST_AXIS = 12  # It can still be split into 2, 3 or 4 heads.
 _SCALES = 1.0, 1e4, 1e-4, 1.0  # Of the steps' gradients, so that any threshold is crossed.
@@ -69,7 +71,7 @@ def _values(shape: torch.Size, dtype: torch.dtype, seed: int) -> Tensor:
 
 
 def _try(optimizer: Optimizer, model: nn.Module, names: Names, states: dict[str, State]) -> bool:
-    members = {each: name for each, name in names.items() if name in states}
+    members = {each: names[each] for each in parameters_of(optimizer) if each in names}
     themselves = {each: each for each in members}
     together, apart = (Replica(optimizer, model, themselves) for _ in range(2))
     for group in *together.optimizer.param_groups, *apart.optimizer.param_groups:
@@ -83,12 +85,15 @@ def _try(optimizer: Optimizer, model: nn.Module, names: Names, states: dict[str,
             each: _values(each.shape, each.dtype, 7 * number + at) * scale
             for at, each in enumerate(members)
         }
+        seed_generators(number)  # Noise that is drawn for each tensor is then the same in both.
         for each, name in members.items():
             weights, gradient = each.detach().clone(), gradients[each].clone()
             expected[each] = update.step_alone(name, weights, gradient, states[name])
+            states[name] = Packed.of(states[name]).entry()  # Tensors no longer share memory.
         update.step_the_rest()
         for each in members:
             each.grad = gradients[each]
+        seed_generators(number)
         together.step()
         for each in members:
             each.grad = None
@@ -96,7 +101,7 @@ def _try(optimizer: Optimizer, model: nn.Module, names: Names, states: dict[str,
             ours = expected.get(each), states[members[each]] if each in members else {}
             theirs = each.detach(), together.optimizer.state.get(each, {})
             if each in expected and _bits(ours) != _bits(theirs):
-                why = "depends on other tensors, on its place among them or on random numbers"
+                why = "depends on other tensors, or on which one it is"
                 raise cannot_divide(optimizer, f"its update of {name!r} {why}")
     before = _bits([(each.detach(), together.optimizer.state[each]) for each in members])
     try:
@@ -112,4 +117,6 @@ def _plain_parameters(model: nn.Module) -> list[Tensor]:
 
 def _bits(values: object) -> object:
     packed = Packed.of({"values": values})
-    return packed.form, [copy_of(each, device=False).tobytes() for each in packed.arrays.values()]
+    return json.loads(packed.form)[0], [
+        copy_of(each, device=False).tobytes() for each in packed.arrays.values()
+    ]

@@ -15,7 +15,7 @@ from samestep.state.torch.packed import MASTER, STARTED
 from samestep.torch.inventory import Names
 from samestep.torch.sharded.first_state import FirstState, fitted
 from samestep.torch.sharded.parameters import working_dtype
-from samestep.torch.sharded.update import Arrays, PieceUpdate, laid_out_like
+from samestep.torch.sharded.update import Arrays, PieceUpdate
 from samestep.torch.shared.rules import ELEMENTWISE, STEP, Group, State, torchs_step
 from samestep.worker.sharded.holder import Piece
 
@@ -77,7 +77,7 @@ class KnownUpdate(PieceUpdate):
         started = tensors.pop(STARTED)
         state = dict(tensors) if started else {}
         if self.is_whole:
-            state = laid_out_like(weights, {key: value.clone() for key, value in state.items()})
+            state = {key: _copy(value, weights) for key, value in state.items()}
         if self._step(name, weights, gradient, state):
             if state.keys() != tensors.keys():
                 raise UsageError(
@@ -94,3 +94,9 @@ class KnownUpdate(PieceUpdate):
         weights.grad, group = gradient, self._groups[self.named[name][1]]
         group.rule.apply(self._optimizer.defaults, [(group.options, {weights: state})])
         return state
+
+
+def _copy(value: Tensor, weights: Tensor) -> Tensor:
+    """torch gives a parameter's state that parameter's strides."""
+    like = weights if value.shape == weights.shape else value
+    return torch.empty_like(like, dtype=value.dtype).copy_(value)

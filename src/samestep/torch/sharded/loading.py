@@ -1,7 +1,8 @@
 """`load_optimizer`: a sharded job's first state from a file, which no machine reads whole."""
 
+import copy
 from collections.abc import Sequence
-from typing import Any
+from typing import Any, NamedTuple
 from weakref import WeakKeyDictionary
 
 from torch import Tensor, nn
@@ -11,13 +12,22 @@ from torch.utils.hooks import RemovableHandle
 from samestep.core.errors import UsageError
 from samestep.state.tensors import parameters_of
 from samestep.torch.sharded.first_state import Reader
+from samestep.torch.sharded.known import known_class
 from samestep.torch.sharded.parameters import sharded_parameters
+from samestep.torch.sharded.replica import as_it_is
 from samestep.torch.sharded.saved import Saved, open_saved
 
 # torch's wrappers of a module, which its checkpoints leave out of a parameter's name.
 _WRAPPERS = "_orig_mod.", "_checkpoint_wrapped_module."
 
-_waiting = WeakKeyDictionary[Optimizer, tuple[RemovableHandle, dict[Tensor, Reader]]]()
+
+class Loaded(NamedTuple):
+    readers: dict[Tensor, Reader]
+    before: Optimizer | None  # A copy from before its counts were loaded, unless it is torch's.
+    hook: RemovableHandle
+
+
+_waiting = WeakKeyDictionary[Optimizer, Loaded]()
 
 
 def load_optimizer(
@@ -53,18 +63,20 @@ def load_optimizer(
                 if each in sharded:
                     readers[each] = read
                 else:
-                    own["state"][number] = read({})
+                    own["state"][number] = copy.deepcopy(read({}))
+    own["state"].update(copy.deepcopy(saved.common))
+    earlier = take_loaded([optimizer]).get(optimizer)
+    before = None if known_class(type(optimizer)) else as_it_is(optimizer, model)
     optimizer.load_state_dict(own)
-    take_readers([optimizer])
-    _waiting[optimizer] = optimizer.register_step_pre_hook(_refuse_step), readers
+    hook = optimizer.register_step_pre_hook(_refuse_step)
+    _waiting[optimizer] = Loaded(readers, earlier.before if earlier else before, hook)
 
 
-def take_readers(optimizers: Sequence[Optimizer]) -> dict[Tensor, Reader]:
+def take_loaded(optimizers: Sequence[Optimizer]) -> dict[Optimizer, Loaded]:
     """What `load_optimizer` has left for the holders. The optimizers may step from now on."""
-    found: dict[Tensor, Reader] = {}
-    for hook, readers in (_waiting.pop(each) for each in optimizers if each in _waiting):
-        hook.remove()
-        found |= readers
+    found = {each: _waiting.pop(each) for each in optimizers if each in _waiting}
+    for each in found.values():
+        each.hook.remove()
     return found
 
 

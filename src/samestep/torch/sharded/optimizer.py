@@ -28,9 +28,9 @@ from samestep.torch.sharded.ferry import Ferry
 from samestep.torch.sharded.first_state import FirstState
 from samestep.torch.sharded.independence import require_independence
 from samestep.torch.sharded.known import KnownUpdate, known_class
-from samestep.torch.sharded.loading import take_readers
+from samestep.torch.sharded.loading import take_loaded
 from samestep.torch.sharded.other import OtherUpdate
-from samestep.torch.sharded.replica import cannot_divide
+from samestep.torch.sharded.replica import as_it_is, cannot_divide
 from samestep.torch.sharded.update import PieceUpdate
 from samestep.torch.shared import aliases
 from samestep.torch.shared.clipping import norm_of
@@ -59,20 +59,22 @@ class ShardedOptimizer:
         self.names = names = self._first.names
         if not names:
             raise UsageError("with shard=True, the optimizer must have parameters of the model")
-        readers = {x: read for x, read in take_readers(optimizers).items() if x in names}
+        loaded = take_loaded(optimizers)
+        readers = {x: y for each in loaded.values() for x, y in each.readers.items() if x in names}
         self._given, self._has_first_state = FirstState(optimizers, names, readers), True
         self._frozen = [name for name in self._first.frozen if name not in self._given]
+        self._at_first: dict[Optimizer, OtherUpdate] = {}
+        self._restless = []  # These update a parameter even in a step that gives it no gradient.
+        for each in optimizers:
+            if isinstance(update := self._update_of(each), OtherUpdate) and update.named:
+                first = (loaded[each].before if each in loaded else None) or as_it_is(each, model)
+                self._at_first[each] = OtherUpdate(first, names, model)
+                if require_independence(first, model, names, self._given):
+                    self._restless.append(each)
 
     def begin(self, step: int, copies: int, *, round_sums: bool = False) -> None:
         """`step` is the first that this worker is to run."""
         first, names = self._first, self.names
-        held = (x for each in self._optimizers for x, entry in each.state.items() if entry)
-        if step and (name := next(filter(None, map(names.get, held)), None)):
-            raise UsageError(
-                f"the job has kept the state for {name!r} whole, so it cannot go on with "
-                "shard=True. Start a new run, and before `join` load the model and the optimizer "
-                "from `samestep.load_state` of this one"
-            )
         self._follow_settings()
         self._whole = [name for name in first if self._update_by_name[name].is_whole]
         self._largest = max(each.nbytes for each in names)
@@ -87,17 +89,10 @@ class ShardedOptimizer:
             copies=copies,
             round_sums=round_sums,
         )
-        pairs = zip(self._optimizers, self._updates, strict=True)
-        owners = {optimizer: update for optimizer, update in pairs if update.named}
-        self._restless = [  # These update a parameter even in a step that gives it no gradient.
-            optimizer
-            for optimizer, update in owners.items()
-            if isinstance(update, OtherUpdate)
-            and require_independence(optimizer, self._model, names, self._given)
-        ]
+        owners = (each for each in self._optimizers if any(map(names.get, parameters_of(each))))
         self._guards = [absent.Guard(optimizer, names) for optimizer in owners]
-        if step:
-            self._let_go()
+        if step:  # The optimizers keep theirs until a pass, which a skipped step has not.
+            self._given.let_go()
 
     @contextmanager
     def carrying(self, run: BodyRun) -> Iterator[None]:
@@ -234,7 +229,7 @@ class ShardedOptimizer:
             )
         if known_class(type(optimizer)):
             return KnownUpdate(optimizer, self.names)
-        return OtherUpdate(optimizer, self.names, self._model)
+        return OtherUpdate(optimizer, self.names, self._model, self._at_first.get(optimizer))
 
     def _for_step(self, weight: float, factor: float) -> Callable[[Piece], None]:
         """Matrix products follow their thread's autocast. torch's own threads need the cores."""

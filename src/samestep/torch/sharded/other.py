@@ -18,7 +18,7 @@ from samestep.torch.inventory import Names
 from samestep.torch.sharded.first_state import FirstState, fitted, misfit
 from samestep.torch.sharded.parameters import working_dtype
 from samestep.torch.sharded.replica import Replica, cannot_divide, twin_of
-from samestep.torch.sharded.update import Arrays, PieceUpdate, laid_out_like
+from samestep.torch.sharded.update import Arrays, PieceUpdate
 from samestep.torch.shared.rules import State
 from samestep.torch.shared.trials import sample
 from samestep.worker.sharded.holder import Piece
@@ -27,9 +27,16 @@ from samestep.worker.sharded.holder import Piece
 class OtherUpdate(PieceUpdate):
     is_whole = True
 
-    def __init__(self, optimizer: optim.Optimizer, names: Names, model: nn.Module) -> None:
+    def __init__(
+        self,
+        optimizer: optim.Optimizer,
+        names: Names,
+        model: nn.Module,
+        at_first: "OtherUpdate | None" = None,
+    ) -> None:
+        """`at_first` has the first counts, since many make their state only at a count of 1."""
         super().__init__(optimizer, names)
-        self._names, self._model = names, model
+        self._names, self._model, self._at_first = names, model, at_first
 
     def step_the_rest(self) -> None:
         with self._without_sharded():
@@ -44,6 +51,8 @@ class OtherUpdate(PieceUpdate):
         replica.step()
         if changed := replica.difference(self._idle):
             raise cannot_divide(self._optimizer, f"updating {name!r} changes its {changed}")
+        if any(vars(parameter).get(key, twin) is not value for key, value in vars(twin).items()):
+            raise cannot_divide(self._optimizer, f"it keeps state in attributes of {name!r}")
         try:
             new = dict(replica.optimizer.state[twin])
             Packed.of(new)
@@ -82,9 +91,10 @@ class OtherUpdate(PieceUpdate):
         parameter, _ = self.named[piece.name]
         weights = self._shaped(piece.weights, parameter).to(working_dtype(parameter), copy=True)
         values = sample(weights.numel(), weights.dtype).view(weights.shape)
-        state = laid_out_like(weights, Packed.of(entry).entry())
+        state = Packed.of(entry).entry()
+        gradient = torch.empty_like(weights).copy_(values)
         try:
-            self.step_alone(piece.name, weights, torch.empty_like(weights).copy_(values), state)
+            (self._at_first or self).step_alone(piece.name, weights, gradient, state)
         except Exception as error:
             if not entry or isinstance(error, UsageError):
                 raise
@@ -92,7 +102,7 @@ class OtherUpdate(PieceUpdate):
         return state
 
     def _change(self, name: str, weights: Tensor, gradient: Tensor, kept: Arrays) -> Tensor:
-        state = laid_out_like(weights, Packed.in_piece(kept).entry())
+        state = Packed.in_piece(kept).entry()
         weights = self.step_alone(name, weights, gradient, state)
         if lack := (packed := Packed.of(state)).misfit(kept):
             why = f"for {name!r} it now keeps {lack}, which its first update did not"

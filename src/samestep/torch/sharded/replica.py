@@ -30,7 +30,7 @@ def cannot_divide(optimizer: Optimizer, why: str) -> UsageError:
 
 
 def twin_of(parameter: Tensor, weights: Tensor, gradient: Tensor) -> Tensor:
-    twin = nn.Parameter(weights)
+    twin = nn.Parameter(weights, parameter.requires_grad)
     vars(twin).update(vars(parameter))  # Such as a factor for its rate.
     twin.grad = gradient
     return twin
@@ -63,6 +63,7 @@ class Replica:
             lists = {x: [group[x][at] for at in kept] for x in group.keys() & _BY_PARAMETER}
             own.param_groups.append(copy.deepcopy(group | lists, memo))
             memo[id(group)] = own.param_groups[-1]
+        own.state.update(copy.deepcopy(_common_state(real), memo))
         vars(own).update({x: y for x, y in vars(real).items() if x.startswith("_optimizer_")})
         for key, value in _attributes(real).items():
             vars(own)[key] = _OutOfReach(real, f"its attribute {key!r}, which cannot be copied")
@@ -85,6 +86,7 @@ class Replica:
 
     def _settings(self) -> dict[str, object]:
         found = {f"attribute {key!r}": x for key, x in _attributes(self.optimizer).items()}
+        found |= {f"state[{key!r}]": x for key, x in _common_state(self.optimizer).items()}
         for at, group in enumerate(self.optimizer.param_groups):
             found |= {f"param_groups[{at}][{x!r}]": group[x] for x in group.keys() - _BY_PARAMETER}
         return {key: self._plain(found[key], _DEEPEST) for key in sorted(found)}
@@ -108,6 +110,20 @@ class Replica:
         return text_of(value)
 
 
+def as_it_is(optimizer: Optimizer, model: nn.Module) -> Optimizer:
+    """A copy with the same parameters, and with no state for them."""
+    try:
+        return Replica(optimizer, model, {x: x for x in parameters_of(optimizer)}).optimizer
+    except Exception as error:
+        raise cannot_divide(optimizer, f"copying it raised {error!r:.200}") from error
+
+
 def _attributes(optimizer: Optimizer) -> dict[str, Any]:
     items = vars(optimizer).items()
     return {x: y for x, y in items if x not in _TORCHS and not x.startswith("_optimizer_")}
+
+
+def _common_state(optimizer: Optimizer) -> dict[Any, Any]:
+    """What its `state` has for no parameter, such as a count of steps."""
+    items: Any = dict.items(optimizer.state)  # An `AbsentState` refuses to list them.
+    return {key: value for key, value in items if not isinstance(key, Tensor)}

@@ -34,6 +34,7 @@ class Saved(NamedTuple):
 
     groups: list[dict[str, Any]]
     readers: dict[str, Reader]
+    common: State  # What its `state` has for no parameter, such as a count of steps.
 
 
 def open_saved(source: Any, key: str | None) -> Saved:
@@ -42,8 +43,10 @@ def open_saved(source: Any, key: str | None) -> Saved:
     values = _exported(source) if isinstance(source, str | os.PathLike) else source
     found = dict(optimizers_in(values))
     saved = found[_chosen(list(found), key)]
-    readers = {str(x): partial(_filled, entry) for x, entry in saved["state"].items() if entry}
-    return Saved(saved[_GROUPS], dict(readers))
+    listed = {each for group in saved[_GROUPS] for each in group["params"]}
+    common = {key: value for key, value in saved["state"].items() if key not in listed}
+    readers = {str(x): partial(_filled, y) for x, y in saved["state"].items() if x in listed and y}
+    return Saved(saved[_GROUPS], dict(readers), common)
 
 
 def _chosen(found: list[str], key: str | None) -> str:
@@ -93,9 +96,11 @@ def _in_folder(folder: "_Folder", key: str | None) -> Saved:
         return names
 
     groups = sorted(under(_GROUPS).items(), key=lambda each: (len(each[0]), each[0]))
+    common = (entries := under("state")).pop("", {})
     return Saved(
         [{"params": [owner]} | folder.read(names, {}) for owner, names in groups],
-        {owner: partial(folder.read, names) for owner, names in under("state").items()},
+        {owner: partial(folder.read, names) for owner, names in entries.items()},
+        folder.read(common, {}) if common else {},
     )
 
 

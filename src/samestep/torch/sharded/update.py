@@ -10,7 +10,6 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import Tensor, optim
-from torch.utils._pytree import tree_map_only
 
 from samestep.core.errors import UsageError
 from samestep.state.tensors import tensor_view
@@ -18,7 +17,6 @@ from samestep.state.torch.packed import MASTER
 from samestep.torch.inventory import Names
 from samestep.torch.sharded.first_state import FirstState, fitted
 from samestep.torch.sharded.parameters import from_memory_order, in_memory_order, working_dtype
-from samestep.torch.shared.rules import State
 from samestep.worker.sharded.holder import Piece
 
 Arrays = dict[str, NDArray[Any]]
@@ -92,16 +90,6 @@ class PieceUpdate(ABC):
             return values
         flat = in_memory_order(values, self.named[piece.name][0])
         return flat[piece.start : piece.start + piece.weights.size]
-
-
-def laid_out_like(weights: Tensor, state: State) -> State:
-    """Fused kernels assume that a parameter and its state have the same strides."""
-
-    def laid_out(value: Tensor) -> Tensor:
-        is_alike = type(value) is Tensor and value.shape == weights.shape
-        return torch.empty_like(weights, dtype=value.dtype).copy_(value) if is_alike else value
-
-    return state if weights.is_contiguous() else tree_map_only(Tensor, laid_out, state)
 
 
 def _follow_writes(master: Tensor, visible: Tensor) -> None:
