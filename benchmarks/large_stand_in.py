@@ -79,7 +79,7 @@ class StandIn:
         network.cap(args.machines - 1, mbit * args.slow)
         shares = np.array_split(np.resize(cores, max(len(cores), args.machines)), args.machines)
         self.machines = list(map(Machine, network.machines, shares))
-        self._lost: list[Machine] = []
+        self._hub, self._lost = network.hub, list[Machine]()
         for each in COORDINATORS:
             own = f"--listen={each}", f"--dir={folder / each}"
             self._spawn(network.hub, self._samestep, "coordinator", *self._shared, *own)
@@ -104,7 +104,8 @@ class StandIn:
 
     def digest(self) -> str:
         command = self._samestep, "status", f"--dir={self._folder}/checkpoints", "--json"
-        return json.loads(subprocess.check_output(command, env=self._environment))["digest"]
+        asked = inside(self._hub, *command)  # On the host, those addresses are not the job's.
+        return json.loads(subprocess.check_output(asked, env=self._environment))["digest"]
 
     def lose(self) -> None:
         self._lost.append([x for x in self.machines if x not in self._lost][-1])
