@@ -59,6 +59,7 @@ class SlotReferee(Referee):
         super().__init__(job)
         self.slots = defaultdict(Counter)  # By step and agent, how often it has computed each.
         self.may_repeat = set()  # Steps and agents, or None for all.
+        self.unproven = set()  # The steps in which a worker that owed a proof had slots.
         self._agents = defaultdict(set)  # By dealing and step, those that have voted.
 
     def voted(self, agent, vote):
@@ -97,7 +98,10 @@ class PlainWorker(Worker):
             self.world.events["slots added after the body had returned"] += task.shared != ()
         # The agent cannot know that a body which has left its loop will contribute no more.
         is_between = self._left_loop_at == self.step != self._returned_at
-        if is_between or task.hashes or task.proof is not None:
+        if task.proof is not None and task.shared:
+            referee.unproven.add(self.step)
+        is_spoilt = self._returned_at == self.step and self.step in referee.unproven  # Its sums.
+        if is_between or is_spoilt or task.hashes or task.proof is not None:
             referee.may_repeat.add((self.step, self.agent))
         self._returned_at = None
         if task.action is Action.RUN:
