@@ -14,4 +14,15 @@ Reads do not use the machine's page cache, which may hold an earlier object of t
 
 Arrow's streams are read four times over, since their batches cannot be passed over without a map.
 
+**Times,** in seconds, taken alternately. SeaweedFS, a relay in Python and `index` shared three busy cores. Each pair had one fingerprint.
+
+| Corpus | On a disk, cached | In the store, with the upload | Requests |
+| --- | --- | --- | --- |
+| JSON Lines, 1 MiB in 2 files | 0.6, 0.5, 0.6 | 2.1, 1.7, 1.4 | 27 |
+| 952 MiB in 8 files | 0.8, 0.9, 0.7 | 6.1, 6.5, 6.5 | 243 |
+| 20 MiB in 1,000 files | 0.6, 0.7, 0.7 | 7.5, 8.2, 7.3 | 2,019 |
+| Parquet, 193 MiB in 4 files | 1.2, 1.0, 1.2 | 14.1, 12.4, 13.9 | 439 |
+
+Each process has one request under way, so a distant store wants a larger `--jobs`.
+
 **Tests.** `tests/stores/test_index_in_a_store.py`.

@@ -23,3 +23,12 @@ Three things had to be ruled out:
 Without the secret, or from a host with no route, `status` and `metrics` still read the history, as `status` did before. It then counts the last view's machines.
 
 **Tests.** `tests/stores/test_pool_by_url.py` runs every command on SeaweedFS through a kill, a newcomer, a drain, a stop, a resume and a fork, with a pool's own coordinators and with one apart. Both the pool and the fork agree with an unbroken run.
+
+**Times,** on SeaweedFS, with everything sharing three busy cores. No large job was timed: a command's work is one report from the leader, and for a fork the copy of two checkpoints.
+
+| Command | Pool of 3 | Pool of 13, which kept the cores full |
+| --- | --- | --- |
+| `status` | 2.5, 2.0, 2.2 s | 8.6, 9.9, 11.1 s |
+| `metrics` | 2.5, 1.9, 2.4 s | 9.7, 5.7, 8.5 s |
+| `drain` | | 9.0 s |
+| `stop`, `fork`, `diff`, `resume`, after 1,472 steps | 6.1, 4.9, 2.1, 1.8 s | |

@@ -23,6 +23,8 @@ A first try looked for the cause in the exception that ends the trace. For a bre
 | A mask | 5 | 0 |
 | `tolist` and `split` | 5 | 0 |
 
+A two-layer Mixtral of transformers, with each layer compiled, made 5 graphs in 8 steps, where 0.6.0 made 39. It kept its digest through a kill, a resume and a change of size. A run that 0.6.0 began and this code resumed ended with 0.6.0's digest. Both used a backend that changes every result a little. No torch but 2.13 was tried.
+
 **What it costs.** A function that selects by a mask early, and then calls the whole model, now runs that eagerly, even if the count never changes. Moving the selection to a function of its own gives the old behaviour.
 
 **What is left.** That same move leaves the storm in place: sizes that a function returns to its caller, or that come by `item()`, are still compiled one by one. `item()` is also how programs check a value, and that should not uncompile what follows.
