@@ -182,6 +182,7 @@ Each file here records one design decision: the problem, the options with their 
 - [Training ordinary PyTorch as it trains alone](ordinary-pytorch.md)
 - [Doing DDP's job](pytorch.md)
 - [Sharing an update without knowing the program](safe-sharing.md)
+- [Compiled code, and sizes that come from a tensor's values](sizes-from-values.md)
 - [Hugging Face's Trainer, as a mixin](trainer-mixin.md)
 - [All that a trainer has is saved, read afresh, or refused by name](trainer-rule.md)
 

@@ -23,7 +23,7 @@ A first try looked for the cause in the exception that ends the trace. For a bre
 | A mask | 5 | 0 |
 | `tolist` and `split` | 5 | 0 |
 
-A two-layer Mixtral of transformers, with each layer compiled, made 5 graphs in 8 steps, where 0.6.0 made 39. It kept its digest through a kill, a resume and a change of size. A run that 0.6.0 began and this code resumed ended with 0.6.0's digest. Both used a backend that changes every result a little. No torch but 2.13 was tried.
+A two-layer Mixtral of transformers, with each layer compiled, made 5 graphs in 8 steps, where 0.6.0 made 39. It kept its digest through a kill, a resume and a change of size. A run that 0.6.0 began and this code resumed ended with 0.6.0's digest. Both used a backend that changes every result a little. Two of the ways above also ran under Inductor, with backward, and agreed with eager. No torch but 2.13 was tried. On Python 3.12 and 3.13 only the wrapper's bytecode was run, without torch's compiler.
 
 **What it costs.** A function that selects by a mask early, and then calls the whole model, now runs that eagerly, even if the count never changes. Moving the selection to a function of its own gives the old behaviour.
 
