@@ -49,6 +49,7 @@ from samestep.protocol.member.exchange import Exchange
 from samestep.protocol.member.gauge import Gauge
 from samestep.protocol.member.local_workers import LocalWorkers
 from samestep.protocol.member.plans import Plans
+from samestep.protocol.member.shards.arena_ahead import ArenaAhead
 from samestep.protocol.member.shards.gate import Gate
 from samestep.protocol.member.shards.pieces import Pieces
 from samestep.protocol.member.shards.sums import Sums
@@ -74,13 +75,13 @@ class ShardedStep:
     ) -> None:
         self.doubts = False  # Whether every holder tries the update. See also `Pieces.doubted`.
         self.has_copy: Callable[[], bool] = lambda: False  # Of the state, for new workers.
-        self._had_copy: bool | None = None
         self.gaps: dict[int, int] = {}  # By piece, those that a worker has yet to explain.
         self._is_flip: bool | None = False  # None while one tries to.
         self._port, self._local_workers, self._pieces = port, local_workers, pieces
         self._layout, self._exchange, self._backlog = plans.layout, exchange, backlog
         self._plans, self._gauge = plans, gauge
         self._made: tuple[Sums, Gate] | None = None
+        self._ahead: ArenaAhead | None = None  # It is made with those.
         self._keeping = 0  # As in `Budget`, once those are made.
         self._on_result, self._step = on_result, pieces.step
         self._sums: dict[int, Bytes] = {}
@@ -138,21 +139,26 @@ class ShardedStep:
         assert spec.piece is not None
         sums = self._streams[0]
         self._local_workers.spend(self._keeping)
+        if self._ahead and len(data):
+            self._ahead.note_gradients([spec.piece])
         sums.contribute(spec.piece, span, data)
 
     def review_room(self) -> None:
         if self._pieces.specs is not None and self._pieces.placement is not None:
             sums, gate = self._streams
             gate.review(sums, has_copy=(has_copy := self.has_copy()))
-            if has_copy != self._had_copy:
-                self._had_copy = has_copy
-                self._prepare_arena()
+            runs = (worker.run for worker in self._local_workers.voters if worker.run)
+            assert self._ahead is not None
+            self._ahead.review(sum(run.holds for run in runs), has_copy=has_copy)
 
     def hear_call(self, spec: Spec, data: Bytes) -> None:
         """Takes any ordinary result, and acts on those that the program's `Sharded` has made."""
         if spec.name not in (NORM_CALL, UPDATE_CALL):
             return
         pieces, owners = self._specs.with_gradients(data), self._pieces.owners
+        if self._ahead:
+            self._ahead.note_gradients(pieces)
+            self.review_room()
         held = [piece for piece in pieces if piece in owners]
         owned = [piece for piece in held if owners[piece] == self._layout.place]
         if owned:
@@ -269,24 +275,12 @@ class ShardedStep:
             budget = self._pieces.budget
             sending, self._keeping = budget.sending, budget.keeping
             port.data.arena.resize(sending + budget.owning + self._keeping)
+            self._ahead = ArenaAhead(port.data.arena, specs.sharding, layout, budget)
             self._made = (
                 Sums(port, self._plans, specs, step, self._exchange, budget, self.review_room),
                 Gate(port, self._local_workers, layout, step, specs.sharding, sending),
             )
         return self._made
-
-    def _prepare_arena(self) -> None:
-        """Its pages are made beside the first slots, and not as each is asked for."""
-        pieces, layout, sharding = self._pieces, self._layout, self._specs.sharding
-        if (footprint := pieces.footprint) is None or not self._local_workers.voters:
-            return
-        budget, workers = pieces.budget, len(self._local_workers.voters)
-        slots = min(layout.slots // len(layout.view.machines), budget.width)
-        sizes = Sizes(footprint.gradient, footprint.partial_sum)
-        stacks = min(workers, slots) * sizes.stack(max(slots // workers, 1))
-        room = budget.sending - footprint.weights * bool(self._had_copy)
-        longest = Sizes.of(sharding, [int(np.argmax(sharding.lengths))]).node
-        self._port.data.arena.prepare(min(stacks, room), longest)
 
     def _square(self, piece: int) -> None:
         def squared(total: float) -> None:
