@@ -39,3 +39,5 @@ With larger ones a step still waits for whatever of the compilation outlasts it.
 | Steps committed meanwhile | 15 | 54 |
 
 The simulator's `warming` runs the sharded churn and faults with newcomers that follow, and with a leader that changes its mind.
+Two pools of the promise checker ran with following forced on, and had no wrong value. In one, `job.checkpoint` came while a machine followed, and that step was begun again, as it is in an unsharded job.
+The other stood from step 37, when a notice left three machines that its state did not fit.
