@@ -100,6 +100,23 @@ def test_a_resume_passes_pieces_on_while_it_reads_others():
     assert waiting and waiting[0]
 
 
+@pytest.mark.parametrize("change", ["join", "leave"])
+def test_a_checkpoint_can_be_used_though_machines_change_after_its_step(change):
+    job = Pool(5, 6, every_s=1e9)
+    job.reach(3)
+    job.ledger.leaders()[0].leader.term.checkpoint_schedule.hasten()
+    job.until(lambda: 4 in job.history.checkpoints)
+    job.add(5) if change == "join" else give_notice(job, job.take(4)[0], 150)
+    job.until(lambda: job.history.view.start == 5)
+    job.world.run(10)
+    for agent in job.take(*(int(each.address[1:]) for each in job.agents())):
+        agent.die()
+    job.world.run(60)
+    job.add(0, 1, 2, 3)
+    job.until(lambda: job.history.view.source is StateSource.CHECKPOINT)
+    assert (job.history.view.start, job.history.cursor) == (4, 5)
+
+
 def test_a_resume_keeps_its_workers_through_a_loss_while_it_reads():
     def slowly(disk, step, digest, block, *rest):
         disk.after(40 * (block.size == PIECE_BYTES), get, disk, step, digest, block, *rest)

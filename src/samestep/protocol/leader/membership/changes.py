@@ -11,6 +11,8 @@ from samestep.protocol.leader.steps.commits import state_check
 from samestep.protocol.leader.term import Term
 from samestep.protocol.tally import Tally
 
+_PAUSE = 0.1  # The part of a step that the ranks are given to compare their states.
+
 
 class Changes:
     def __init__(self, term: Term, cover: Cover, view: View) -> None:
@@ -36,7 +38,7 @@ class Changes:
     def before(self, step: int, *, needs_all: bool, tests: bool) -> EndOfView | None:
         """Call between two steps. With `tests`, the self-test is planned in this view."""
         end = self._due(step, needs_all=needs_all, tests=tests)
-        if end and (self._leaves_one(end) or self._moves_data(end)):
+        if end and (self._leaves_one(end) or self._moves_data(end) or self._proves(end, step)):
             self.parting = end
             self._term.roster.keep_slow()  # A fault in the meantime calls a swap off.
             return None
@@ -112,7 +114,8 @@ class Changes:
         if is_matched and term.history.matching.upto < step:
             return Matched(step, state_check(tally, term.history))
         state = state_check(tally, term.history)
-        if state and self._moves_data(end) and not self._has_recorded_parting:
+        is_wanted = self._moves_data(end) or self._lacks_proof(step)
+        if state and is_wanted and not self._has_recorded_parting:
             self._has_recorded_parting = True
             return Compared(step, state)
         if not end.has_notice:
@@ -177,6 +180,19 @@ class Changes:
         narrows = end.resize and self._term.wanted_machines == 1
         narrows &= any(each.workers == 1 for each in self._view.machines)
         return self._term.has_state and (narrows or (bool(leaving) and is_one))
+
+    def _proves(self, end: EndOfView, step: int) -> bool:
+        """Whether the ranks compare now, since a step in which pieces move begins with no pause."""
+        term, cover = self._term, self._cover
+        is_plain = cover.is_on(step) and not (cover.owes_passes or term.stop_requested)
+        has_time = not end.has_notice or departures.can_wait(term, cover.lateness.usual_s, _PAUSE)
+        return bool(term.history.sharding) and is_plain and has_time and self._lacks_proof(step)
+
+    def _lacks_proof(self, step: int) -> bool:
+        """Whether a resume could use the newest checkpoint, if only this state were recorded."""
+        term, history = self._term, self._term.history
+        may_record = term.balances and not (history.is_unproven or history.suspects.in_review)
+        return may_record and term.checkpoint_schedule.needs_check(step)
 
     def _moves_data(self, end: EndOfView) -> bool:
         """Whether ranks come or go while all are alive, so their data can be compared first."""
