@@ -97,6 +97,24 @@ def test_a_slow_machine_is_found_although_another_is_replaced_before_every_step(
     assert fleet.pace.counts[0] >= 32
 
 
+def test_a_machine_that_turns_slow_does_not_wait_for_the_trial_of_others_counts():
+    fleet = Fleet(32, workers=1, slots=288, balance=True, noise=0.01)
+    fleet.play([1] * 32, 10)
+    fleet.play([1] * 31 + [1.5], 2)
+    place = fleet.pace.counts.index(9)
+    fleet.play([2 if at == place else 1 for at in range(31)] + [1.5], 2)
+    assert fleet.pace.counts[place] <= 6 and fleet.pace.counts[31] <= 7
+
+
+def test_a_planned_view_that_made_no_step_leaves_nothing_for_a_smaller_one():
+    pace = pace_of(view_of(2))
+    pace.enter_view(replace(view_of(4), source=StateSource.LIVE, planned=True))
+    pace.enter_view(view_of(2))
+    pace.links.has_news = True
+    pace.learn({0: 1.0, 1: 1.0}, 1.1, 0.1, 0, slots=4, balance=True)
+    assert not pace.slow
+
+
 def test_one_slow_step_moves_nothing():
     fleet = Fleet(8, workers=2, slots=256, balance=True)
     for _ in range(5):

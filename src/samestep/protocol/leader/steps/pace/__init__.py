@@ -171,8 +171,10 @@ class Pace:
             round_s[cold] = np.nan
         self._recent.append(_Step(step_s, exchange_s, round_s))
         self._age += 1
-        if not is_cold and self._speeds.learn(round_s):
+        if not is_cold and (jumped := self._speeds.learn(round_s)).any():
             self._decided_at = -np.inf
+            if self._before and (jumped & (counts == (self._before[0] or even))).any():
+                self._before = None  # Its count is not new, so the trial would mislead.
             if self._age > _TRIAL_STEPS:  # Or else the cause may be the new counts.
                 self._age, self._rest = 2, 0
         slowness = self._speeds.slowness

@@ -45,8 +45,8 @@ class Speeds:
     def _arrays(self) -> tuple[Floats, ...]:
         return self._means, self._steps, self._last, self._odd, self._idle
 
-    def learn(self, round_s: Floats) -> bool:
-        """Takes each machine's time for one round, or NaN. Returns whether a speed has jumped."""
+    def learn(self, round_s: Floats) -> NDArray[np.bool_]:
+        """Takes each machine's time for one round, or NaN. Returns whose speeds have jumped."""
         off = np.log(round_s) - self._means
         off -= _usual(off)
         works, last, self._last = ~np.isnan(off), self._last, off + self._means
@@ -64,7 +64,7 @@ class Speeds:
         lesser = np.sign(odd) * np.minimum(abs(odd), abs(self._odd))
         self._means += np.where(jumped, lesser, off.clip(-bound, bound) / self._steps.clip(1))
         self._odd = np.where(jumped, 0.0, odd)
-        return bool(jumped.any())
+        return np.asarray(jumped)
 
     @property
     def slowness(self) -> Floats:
