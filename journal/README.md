@@ -172,6 +172,7 @@ Each file here records one design decision: the problem, the options with their 
 - [A slow link in a sharded job](slow-links.md)
 - [Gradients stream](streaming-gradients.md)
 - [The tail on all cores, and whole weights on fast links](tail-on-all-cores.md)
+- [The large step's tail, on real machines](the-real-tail.md)
 
 ## PyTorch, the Trainer, JAX and devices
 

@@ -10,7 +10,7 @@ Decoding is one more errand before the vote, as the differences come. One worker
 - It takes the room that the gradients have left, and never more than the budget's `sending`. What does not fit stays coded.
 - A worker that cannot decode one says so, and that stays coded too. It is not replaced, since its weights may differ by the program's fault, which the votes must show.
 - Nothing that workers share is half written at any time, so a death costs what it did.
-- With one worker on a machine nothing changes.
+- A lone worker [does it only while it waits](the-real-tail.md).
 
 `experiments/decoding_once.py` has 256 MiB of bfloat16 weights, and four workers on four cores of a busy host. It times rank 0 from its step function's return to its pass, which includes making the differences.
 Each figure is the median of four steps, and the two ran in turn. All had one digest.

@@ -1,6 +1,6 @@
 # Rebuilding the large step
 
-**Status: built, and timed on one host.** No real machine has run it, so only the stand-in's goal can be judged, and **that is missed: 50.4 s, for 48.** 0.6.0 takes 61.3. This file has the first three changes, [the stand-in](#the-stand-in), and what became of the rest of the design.
+**Status: built, and timed here on one host.** [Real machines ran it later](the-real-tail.md). The stand-in's goal **was missed: 50.4 s, for 48.** 0.6.0 takes 61.3. This file has the first three changes, [the stand-in](#the-stand-in), and what became of the rest of the design.
 Paths are under `src/samestep/`, unless they begin with another folder of the repository.
 
 ## The problem

@@ -77,7 +77,7 @@ In one real run the slots ended after 42 of the target's seconds, the norm came 
 
 So while the machine stays in the job, a tenth is out of reach at the target's size. Leaving it out would cost only the first line. A spare takes over from a machine that computes slowly, but not yet from one whose link is slow.
 
-The rates are not in the ledger, so a new leader pays one slow step to learn them. No step teaches anything while state or pieces move. Nothing here has run on real machines.
+The rates are not in the ledger, so a new leader pays one slow step to learn them. Steps in which state or pieces move [were made to count later](the-real-tail.md#learning-under-churn), after a run on real machines.
 
 **Tests.** `tests/faults/test_slow_owner.py` has real links, and fails with the meter silenced. `tests/simulation/test_slow_link_stories.py` also moves owners amid random faults.
 With such jumping rates, 64 seeds each of `shards`, `holders` and `churn` made 1,087 changes of owners, and broke no check.
