@@ -92,6 +92,23 @@ On 32 real machines the usual trial ended 1 to 2 s after the norm on the median 
 Now a holder tries another's piece only if that owner has yet to update any since its workers came (`Pieces.doubted`). A new holder that owns none tries all of its own. So a loss, a departure and an entry
 cost no further trial, and a seating only those of the newcomer's pieces. After a restore all are new, as before. The tests count the trials, and no step was timed.
 
+## A loss halved the width
+
+On 26 real machines a step took 81 s. After one was lost, the next two took 126 and 99 s. The ledger showed that [the mended placement](placement.md) had given its fullest machine 1.2 even shares, which left the budget no room for width 4.
+So every machine sent six subtrees for three or four, in every later step. How much of those seconds that explains was not measured.
+
+Now the leader also mends with 1.13, 1.08 and 1.03 shares, and takes the loosest placement that has the greatest width (`even_enough`). These are 146 changes in seven bad hours, with that job's own pieces and sizes.
+`experiments/placement_widths.py` does the same with equal pieces, and gives 88% and 94%.
+
+| | Always 1.2 | Now |
+| --- | --- | --- |
+| Placements with width 4 | 82% | 93% |
+| The same in the view's first step, in which machines keep what they give away | 71% | 84% |
+| The most that one machine fetches, on average | 1.44 GiB | 1.43 GiB |
+| The chance that six machines take a piece with them, estimated from the copysets | 13% | 13% |
+
+It helps from 23 to about 26 machines. A single such placement has up to twice the copysets, and takes the leader 0.1 s.
+
 ## Tests
 
 `tests/simulation/test_sharded_loss_stories.py` counts slots and seconds, also for an owner that wakes too late, and catches a run that goes on after its subtrees were freed.

@@ -27,9 +27,10 @@ def mended(
     zones: Mapping[int, str],
     copies: int,
     lengths: Sequence[int],
+    fullest: float = FULLEST,
 ) -> list[Copyset]:
     """`sets` has each piece's holders that are left. `zones` has every place, and `stock` some."""
-    mending = _Mending(zones, min(copies, len(zones)), lengths)
+    mending = _Mending(zones, min(copies, len(zones)), lengths, fullest)
     for piece, each in enumerate(sets):
         mending.put(piece, each)
     mending.shed_copies()
@@ -69,7 +70,9 @@ class _Loads(dict[int, int]):
 
 
 class _Mending:
-    def __init__(self, zones: Mapping[int, str], copies: int, lengths: Sequence[int]) -> None:
+    def __init__(
+        self, zones: Mapping[int, str], copies: int, lengths: Sequence[int], fullest: float
+    ) -> None:
         self.sets: dict[int, Copyset] = {}
         self._zones, self._copies, self._lengths = zones, copies, lengths
         self._groups: dict[Copyset, dict[int, None]] = {}  # Their pieces,
@@ -79,7 +82,7 @@ class _Mending:
         self._had: dict[int, Copyset] = {}  # Each piece's holders at first.
         self._given = Counter[int]()  # By place, the elements that it had and is to give up.
         self._share = share = sum(lengths) * copies / len(zones)
-        self._most, self._least = FULLEST * share, EMPTIEST * share
+        self._most, self._least = fullest * share, EMPTIEST * share
 
     def put(self, piece: int, new: Copyset) -> None:
         length, old = self._lengths[piece], self.sets.get(piece, frozenset())

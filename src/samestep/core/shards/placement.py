@@ -11,7 +11,7 @@ from collections.abc import Collection, Mapping, Sequence
 from heapq import heapreplace
 
 from samestep.core.entries import Machine, Placement, View
-from samestep.core.shards.mending import Copyset, mended
+from samestep.core.shards.mending import FULLEST, Copyset, mended
 
 
 def holders_of(placement: Placement, piece: int) -> tuple[int, ...]:
@@ -36,6 +36,7 @@ def place(
     lengths: Sequence[int],
     before: tuple[Placement, Sequence[Machine]] | None = None,
     stock: Mapping[Machine, Collection[int]] | None = None,
+    fullest: float = FULLEST,
 ) -> Placement:
     """Places pieces of these lengths on `machines`, which are given by their places.
 
@@ -52,7 +53,7 @@ def place(
         sets = [frozenset(was[at] for at in each if at in was) for each in holders(before[0])]
         if copies != before[0].copies or [*map(was.get, before[0].seats)] != [*machines]:
             spare = {places[x]: has for x, has in (stock or {}).items() if x in places}
-            sets = mended(sets, spare, zones, copies, lengths)
+            sets = mended(sets, spare, zones, copies, lengths, fullest)
     return _placement(copies, (*machines,), sets, _owners(sets, lengths, {}))
 
 

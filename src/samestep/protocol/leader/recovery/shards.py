@@ -1,7 +1,8 @@
 """The leader's part in sharded state: whether every piece is still there, and where each goes."""
 
 from collections import Counter
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -20,11 +21,14 @@ from samestep.core.messages.agents import Heartbeat
 from samestep.core.order.steps import slots_at
 from samestep.core.roles import Role
 from samestep.core.shards import budget as budgets
+from samestep.core.shards.mending import FULLEST
 from samestep.core.shards.placement import holders, owned_by_speed, place
 from samestep.protocol.halt import MustHalt, other_cut
 from samestep.protocol.history import History
 from samestep.protocol.layout import contributors, placement_of, possible_holders
 from samestep.protocol.leader.membership.roles import Roles
+
+_TIGHTER = 1.13, 1.08, 1.03  # In place of `FULLEST`.
 
 
 def are_whole(history: History, step: int, heartbeats: Mapping[int, Heartbeat]) -> bool:
@@ -66,7 +70,8 @@ def placed(
     cut, stock = (sharding.copies, sharding.lengths), _stock(view.start, heartbeats)
     before = placement_of(old, sharding)
     seats = _seats(history, view, heard)
-    placement = place(seats, *cut, (before, contributors(old, old.behind)), stock)
+    mend = partial(place, seats, *cut, (before, contributors(old, old.behind)), stock)
+    placement = even_enough(mend, partial(_width, history, machines), history.slots / len(machines))
     placement = with_owners_for(history, placement, machines, speeds) if speeds else placement
     moving = {
         piece
@@ -87,6 +92,25 @@ def placed(
     return replace(view, shards=shards)
 
 
+def even_enough(
+    mend: Callable[[float], Placement], width: Callable[[Placement], int], slots: float
+) -> Placement:
+    """The placement with the most slack that costs no width. Each machine has so many `slots`.
+
+    Slack saves moves and copysets. But the fullest machine sets the width for all, and half the
+    width is up to twice the bytes in every step. See journal/sharded-losses.md.
+    """
+    loose = mend(FULLEST)
+    return loose if width(loose) >= slots else max(loose, *map(mend, _TIGHTER), key=width)
+
+
+def _width(history: History, machines: tuple[Machine, ...], placement: Placement) -> int:
+    assert history.sharding is not None
+    balance = bool(history.start and history.start.balance)
+    layout = placement, (), machines, history.slots
+    return budgets.plan(history.sharding, history.footprint, *layout, balance=balance).width
+
+
 def with_owners_for(
     history: History,
     placement: Placement,
@@ -94,20 +118,14 @@ def with_owners_for(
     speeds: Mapping[int, float],
 ) -> Placement:
     """For these agents' slow links, unless fuller owners would make all send more subtrees."""
-    sharding, footprint = history.sharding, history.footprint
+    sharding = history.sharding
     assert sharding is not None
     # A holder gets its pieces' sums whoever owns them, which leaves less of a slow link.
     held = min(placement.copies / len(placement.seats), 1)
     parts = (speeds.get(each.id, 1.0) for each in machines)
     by_place = {place: max(x - (1 - x) * held, x / 4) for place, x in enumerate(parts)}
     choices = [owned_by_speed(placement, sharding.lengths, x) for x in (by_place, {})]
-    balance = bool(history.start and history.start.balance)
-
-    def width(choice: Placement) -> int:
-        layout = choice, (), machines, history.slots
-        return budgets.plan(sharding, footprint, *layout, balance=balance).width
-
-    return max(choices, key=width)
+    return max(choices, key=partial(_width, history, machines))
 
 
 def require_cut(history: History, sharding: Sharding | None) -> None:
