@@ -38,7 +38,9 @@ The run with pauses made 128 steps, and the one without 142. Other changes lande
 
 An independent test ran the workload that the first design had failed: ten machines, a loss every 1 s and a period of 16 s, on two seeds. Unwarned, the longest waits were 23 s and 22 s, and a story now has that.
 With notices of 0.3 s they were 24.6 s and 21 s, so **one misses the bound of 24 s.** A step there took up to 7 s, so the period was not several steps long.
-Since a notice no longer ends the view of a step that saves, and a pause ends none, they are 21.4 s and 23.5 s. The story has those two cases now.
+Since a notice no longer ends the view of a step that saves, and a pause ends none, they were 21.4 s and 23.5 s. The story has those two cases now.
+A later change took an unwarned seed to 25.5 s. The leader had judged the wait for its next chance by the usual step, though steps under churn are up to four times as long. It now takes the last step, if that was longer.
+Over four seeds with notices and three without, the longest waits went from 20.1 to 25.5 s, to 19.2 to 23.2 s.
 
 **The cost.** A machine that has been silent for two heartbeats is dropped in a pause, though it might have come back. It then starts again, and the log names its lost passes.
 

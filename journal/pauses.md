@@ -30,7 +30,7 @@ After two spoilt tries in a row the job waits all the same. Sharded jobs had no 
 
 Six simulated sharded machines, with a period of 6 s and a loss every 3 s, had no new checkpoint to resume from in 50 s. Now the longest wait is 12 s. That is one seed, and other changes lie between the two runs.
 With notices of 0.3 s every 2 s it was 32 s and is 41 s, of which 16 s are a replay. Nearly every step then begins with pieces on the move, and so has no pause.
-To pause in the old view, before a change, would mend that. It was not built, since it delays a leaver's pieces.
+A rehearsal on real machines met the same: a checkpoint was a minute old, but a resize had taken the pause's place, and the job replayed three steps. So a sharded job now compares before a change, in the old view.
 
 ## A slow store
 

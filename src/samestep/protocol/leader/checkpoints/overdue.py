@@ -26,7 +26,7 @@ def clear_the_way(term: Term, cover: Cover, step: int, *, is_due: bool) -> bool:
         return False
     if cover.has_stuck_follower:
         return False
-    put_off_s += cover.lateness.usual_s  # By the next chance.
+    put_off_s += max(cover.lateness.usual_s, schedule.period.step_s)  # By the next chance.
     least_s = _LEAST_TIMEOUTS * policy.machine_timeout_s
     every_s = schedule.period.seconds(policy)
     waits_s = min(policy.deadline_s, max(_WAITING_PERIODS * every_s, least_s))
