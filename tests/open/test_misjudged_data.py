@@ -44,19 +44,10 @@ def test_a_score_may_come_from_a_library_that_makes_objects(program, tmp_path, m
     expect(not unsaved)
 
 
-@open_bug("library-object-in-large-container-restarts")
-def test_a_librarys_object_in_a_long_list_is_restored_or_named(program):
-    before = "from wsgiref.headers import Headers; x = [Headers() for _ in range(1100)]"
-    unbroken = program.write(before, "x[500].add_header('a', 'b'); see(len(x[500]))").run()
-    resumed = program.run(unbroken, 3)
-    assert unbroken.seen[8] == ["(9,)"]
-    expect(bool(resumed.carried.lost) or resumed.seen[8] == unbroken.seen[8])
-
-
 @open_bug("new-rank-takes-a-path-without-a-zero")
-def test_a_new_rank_is_not_given_a_path_with_its_rank_under_another_name(program):
-    inside = "k = job.rank + 1\nif not x: x.append(f'part-{k}')\nsee(*x)"
+def test_a_new_rank_is_not_given_a_path_that_shows_no_digit_of_its_rank(program):
+    inside = "if not x: x.append('part-' + 'abc'[job.rank])\nsee(*x)"
     alone = program.write("x = []", inside).run()
     new = program.run(alone, 3, rank=1, size=2)
-    assert alone.seen[8] == ["('part-1',)"]
-    expect(bool(new.carried.lost) or new.seen[8] == ["('part-2',)"])
+    assert alone.seen[8] == ["('part-a',)"]
+    expect(bool(new.carried.lost) or new.seen[8] == ["('part-b',)"])

@@ -8,9 +8,7 @@ pytestmark = pytest.mark.slow
 
 
 @pytest.mark.xfail(reason="expert-counts-from-one-slot-rest", raises=AssertionError, strict=True)
-@pytest.mark.parametrize(
-    "count", ["held", "dict(model.named_buffers())['1.load']", "layer.eval().load; layer.train()"]
-)
+@pytest.mark.parametrize("count", ["held", "dict(model.named_buffers())['1.load']"])
 def test_a_count_that_is_never_cleared_is_named_however_it_is_read(shell, count):
     use = f"model[0].bias.data -= 0.001 * {count}"
     parts = {"before": "held = layer.load", "forward": "pass", "hook": "pass", "slots": 4}

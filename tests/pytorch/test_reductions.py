@@ -57,6 +57,9 @@ class Layer(nn.Module):
     def centered(self, x):
         return x - self.mean
 
+    def shares(self):
+        return self.load / self.tokens
+
     def forward(self, x):
         if self.training:
             self.load.data.add_((x > 0).sum(0))
@@ -96,6 +99,7 @@ def run(shell, code, **changes):
         ({"use": "step.metrics['most'] = layer.load.max()"}, "uses the buffer '1.load'"),
         ({"use": "job.rank == 1 and model.get_buffer('1.load')"}, "uses the buffer '1.load'"),
         ({"use": "step.metrics['tokens'] = layer.tokens"}, "uses the buffer '1.tokens'"),
+        ({"use": "model[0].bias.data -= layer.eval().load / 9"}, "uses the buffer '1.load'"),
         ({"before": "held = layer.load", "use": "held.zero_()"}, "clears the buffer '1.load'"),
         (
             {"hook": "optimizer.register_step_pre_hook(lambda *_: print(layer.load))"},
@@ -132,7 +136,7 @@ ORDINARY = """state["copy"].update_parameters(model)
         model.eval()
         with torch.no_grad():
             assert torch.equal(compiled(rows), model[:2](rows))
-            layer.centered(rows)
+            layer.centered(rows), layer.shares(), layer.mean.sum()
         model.train().load_state_dict(saved)
         model[2].reset_running_stats()
         job.checkpoint("last")"""

@@ -381,3 +381,17 @@ def test_an_output_may_be_spelled_in_another_way(new, is_former):
     later = FormerPaths([("--out", os.path.abspath(new))], "job")
     later.restore("path", [os.path.join("out", "spelled")], made)
     assert bool(later.found) == is_former
+
+
+@pytest.mark.parametrize(
+    ("before", "inside"),
+    [
+        ("x = []", "k = job.rank + 1\nif not x: x.append(f'part-{k}')"),
+        ("x = []\ndef own(job): return f'part-{job.rank + 1}'", "if not x: x.append(own(job))"),
+        ("x = []", "k = int(job.rank) + 1; j = str(k)\nif not x: x += ['part-' + j]"),
+    ],
+)
+def test_nor_is_it_given_one_with_its_rank_under_another_name(program, before, inside):
+    alone = program.write(before, f"{inside}\nsee(*x)").run()
+    assert alone.seen[8] == ["('part-1',)"]
+    assert "x" in program.run(alone, 3, rank=1, size=2).carried.lost

@@ -57,6 +57,9 @@ TABLE = "import pandas; x = pandas.DataFrame({'a': [0]}); x['b'] = 1"
         (TABLE + "\ndef add_row(to): to.loc[len(to)] = [1, 1]", "add_row(x)", True),
         (TABLE + "\ndef add_row(): to = x; to.loc[len(to)] = [1, 1]", "add_row()", True),
         (TABLE + "\ndef get(): return x\ndef add(): x = get(); x['c'] = 1", "add()", True),
+        (TABLE, "for y in [x]: y.loc[len(y)] = [n, n]\nsee(len(x))", True),
+        (TABLE, "y = x; y.loc[len(y)] = [n, n]", True),
+        (TABLE, "y = x; z = y.copy(); z['c'] = 1", False),
         (TABLE, "see(x['a'])", False),
         (TABLE + "\ndef row(n): x = pandas.DataFrame({'a': [n]}); x['b'] = 1", "row(n)", False),
         (TABLE + "\ndef wider(of): x = of.copy(); x['c'] = 1; return x", "see(wider(x))", False),
@@ -110,10 +113,10 @@ def test_so_is_any_data_of_a_kind_that_it_never_saved(program, before, inside, i
 
 
 @open_bug("upgrade-loses-what-was-never-saved")
-def test_so_is_a_write_to_a_table_under_another_name(program, monkeypatch):
+def test_so_is_a_write_to_a_table_that_a_call_has_returned(program, monkeypatch):
     pytest.importorskip("pandas")
     monkeypatch.setattr("samestep.state.outside.older.own_sources", programs_sources)
-    unbroken = program.write(TABLE, "for y in [x]: y.loc[len(y)] = [n, n]\nsee(len(x))").run()
+    unbroken = program.write(TABLE, "y = max([x]); y.loc[len(y)] = [n, n]\nsee(len(x))").run()
     assert not program.run(unbroken, 3).carried.lost
     expect(bool(program.run(unbroken, 3, saved=[]).carried.lost))
 

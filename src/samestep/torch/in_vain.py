@@ -2,7 +2,8 @@
 
 That rule suits a running average, which the layer's own forward pass uses. It does not suit a tally
 that the pass acts on. So a pass may run the layer, evaluate it, and copy or save all buffers alike.
-It may not fetch this one by name from a layer in training mode, nor clear it.
+It may not clear this one, nor fetch it by name from a layer in training mode. In eval mode, only a
+layer's method may fetch one that counts.
 
 Nothing here enters a digest or changes a value. See journal/bugs/expert-counts-from-one-slot.md.
 """
@@ -12,7 +13,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from enum import IntEnum
 from traceback import walk_stack
-from types import FrameType
+from types import CodeType, FrameType
 from typing import Any, ClassVar
 
 import numpy as np
@@ -110,15 +111,24 @@ def _getattr(module: nn.Module, name: str) -> Any:
 
 def _judge(place: Place, caller: FrameType) -> None:
     codes = [frame.f_code for frame, _ in walk_stack(caller)]
-    if not place.module.training or any(
-        code.co_name in _HARMLESS or code is Job.evaluate.__code__ for code in codes
-    ):
+    if any(code.co_name in _HARMLESS or code is Job.evaluate.__code__ for code in codes):
+        return
+    if not place.module.training and (_is_in_a_layer(codes) or not _counts(place.tensor())):
         return
     code = next(each for each in codes if each is not nn.Module.get_buffer.__code__)
     layers_home = type(place.module).__module__
     is_layers = caller.f_globals.get("__name__") == layers_home and "torch.nn" not in layers_home
     if is_own(code) or is_layers:
         raise _refusal(place, "uses")
+
+
+def _is_in_a_layer(codes: list[CodeType]) -> bool:
+    """Whether a method of some layer is running, such as a `decode`."""
+    kinds = [nn.Module]
+    for kind in kinds:
+        kinds += type.__subclasses__(kind)
+    names = {f"{kind.__qualname__}." for kind in kinds[1:]}
+    return any(code.co_qualname.startswith(tuple(names)) for code in codes)
 
 
 def _is_estimator(module: nn.Module) -> bool:

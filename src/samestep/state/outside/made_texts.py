@@ -94,7 +94,7 @@ class MadeTexts:
 
     @cached_property
     def _of_a_rank(self) -> set[str]:
-        return {word for asked, made in _guards() for word in asked | made}
+        return {word for asked, made in _guards() for word in asked | made} | _past_a_rank()
 
     @cached_property
     def _with_a_zero(self) -> re.Pattern[str]:
@@ -176,6 +176,30 @@ def _guards() -> Iterator[tuple[set[str], set[str]]]:
             if made := _made_from_a_rank(each):
                 asked = {_asked_for(x) for top in tests for x in ast.walk(top)}
                 yield asked if type(node) in (ast.If, ast.Try) else asked & made, made
+
+
+def _past_a_rank() -> set[str]:
+    """The words that are given a rank plus something, or what is made from one of these words."""
+    given: list[tuple[set[str], ast.AST]] = []
+    for node in (x for text in own_sources().values() for x in ast.walk(scopes_in(text)[0])):
+        match node:
+            case ast.Assign(_, value) | ast.AugAssign(_, _, value) | ast.NamedExpr(_, value):
+                given.append((_stored(node), value))
+            case ast.Call(ast.Attribute(owner, "append" | "add" | "extend" | "insert"), [*_, last]):
+                given.append(({word_of(owner)}, last))
+            case ast.FunctionDef(name):
+                given += (({name}, x) for x in ast.walk(node) if type(x) is ast.Return)
+    sources = [(words - {""}, {*map(_term_of, ast.walk(value))}) for words, value in given]
+    found = {"+"}
+    while more := {x for words, terms in sources if terms & found for x in words} - found:
+        found |= more
+    return found
+
+
+def _term_of(node: ast.AST) -> str:
+    is_sum = type(node) is ast.BinOp and type(node.op) is ast.Add
+    has_rank = is_sum and any(_RANK.search(word_of(x)) for x in ast.walk(node))
+    return "+" if has_rank else word_of(node)
 
 
 def _made_from_a_rank(node: ast.AST) -> set[str]:

@@ -76,7 +76,20 @@ def unseen(waits: Waits, census: Census) -> list[str]:
         if origins is None or not all(word_of(x) or _is_new(x) for x, _ in origins):
             found.add(word_of(node))
         written += origins or ()
+    aliases = list(_aliases()) if found else []
+    while more := {value for name, value in aliases if name in found} - found:
+        found |= more
     return [OLDER + listed([word]) for word in sorted(words & found)]
+
+
+def _aliases() -> Iterator[tuple[str, str]]:
+    """The names of each `y = x` and `for y in [x]`."""
+    for node in (x for text in own_sources().values() for x in ast.walk(scopes_in(text)[0])):
+        match node:
+            case ast.Assign([ast.Name(name)], ast.Name() | ast.Attribute() as value):
+                yield name, word_of(value)
+            case ast.For(ast.Name(name), ast.List(values) | ast.Tuple(values)):
+                yield from ((name, word_of(each)) for each in values)
 
 
 def never_saved(reached: Reached, sampler: Sampler) -> list[str]:

@@ -3,6 +3,7 @@
 from bisect import bisect_right
 from collections.abc import Callable, Iterator
 from functools import cached_property
+from importlib import import_module
 from itertools import chain, compress, filterfalse, islice, repeat
 from mmap import mmap
 from operator import is_
@@ -145,6 +146,8 @@ class Sampler:
         total, todo = xxhash.xxh3_64(), [iter([value])]
         seen = {} if met is None else met  # It holds the values, so that no address is reused.
         seen.clear()
+        opened: dict[int, Any] = {}  # The libraries' objects among them.
+        held = import_module("samestep.state.outside.parts.held")  # It imports this module.
 
         def inside(each: Any) -> Any:
             if type(each) is Elements:
@@ -185,6 +188,8 @@ class Sampler:
                     todo.append(native.inside_elements(_unseen(group, seen)))
                 else:
                     todo.append(map(inside, group))
+                    if held.begins_as_data(group[0]):
+                        todo.append(held.data_in(filterfalse(known, _unseen(group, opened))))
         return total.intdigest()
 
     def _of_array(self, value: Any, *, whole: bool) -> int:

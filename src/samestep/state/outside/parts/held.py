@@ -31,6 +31,7 @@ from types import (
 from typing import Any, cast
 
 import msgspec
+import numpy as np
 
 from samestep.state.outside.effects.libraries import is_unknown
 from samestep.state.outside.encoding import is_resource, native_base
@@ -46,6 +47,7 @@ from samestep.state.outside.parts.running import Gone, variables
 from samestep.state.outside.parts.tables import is_table
 from samestep.state.outside.plain import NOT_PLAIN, plain_node
 from samestep.state.outside.saved import Saved
+from samestep.state.tensors import is_tensor
 
 _HELD = "held "  # The keys of these roots begin so,
 _REACHED = f"{_HELD}by reach "  # and these are of the objects that no source names.
@@ -63,6 +65,8 @@ _OF_TRANSFORMERS = (
 _CHANGES = re.compile(r"(add|enable|no|set)_|train|update")  # The methods that change one of those.
 _PAINTING = "alpha_composite", "paste", "putalpha", "putdata", "putpixel"
 _PALETTE = "(palette)"
+_DATA = *BASES, int, float, complex, str, bytes, bytearray, np.ndarray, np.generic
+_BEGAN_AS_DATA: dict[type, bool] = {}
 _MOVES = {("os", "read"), ("os", "readv"), ("os", "lseek")}
 
 
@@ -437,6 +441,30 @@ def _is_object(value: Any) -> bool:
     if type(value).__module__ == "weakref":  # It is a cache, which may forget at any time.
         return False
     return native_base(type(value)) is object or _has_native_state(value)
+
+
+def begins_as_data(value: Any) -> bool:
+    """Whether it is a library's, and the first of its class that was met held only data."""
+    if (kind := type(value)) not in _BEGAN_AS_DATA:
+        is_theirs = not (_is_an_adapter(cast(Any, kind)) or _is_set_by_any_call(value))
+        _BEGAN_AS_DATA[kind] = is_theirs and _is_object(value) and _is_all_data(value)
+    return _BEGAN_AS_DATA[kind]
+
+
+def data_in(values: Iterable[Any]) -> Iterator[Any]:
+    """Their attributes, less what a read may fill in: a handle, a cache or a private flag."""
+    for value in values:
+        for name, item in named(attributes_of(value)).items():
+            is_flag = name[:1] == "_" and type(item) is bool
+            # None counts for nothing, so a handle may take its place unseen.
+            if item is not None and not (is_flag or _is_lazy(cast(Any, type(value)), name)):
+                yield from [item] * (is_a(item, _DATA) or is_tensor(item) or begins_as_data(item))
+
+
+@lru_cache(4096)
+def _is_lazy(kind: type, name: str) -> bool:
+    found = type(getattr_static(kind, name, None))
+    return hasattr(found, "__get__") and not hasattr(found, "__set__")
 
 
 def _is_all_data(value: Any, skips: Callable[[Any], bool] = lambda _: False) -> bool:
