@@ -20,7 +20,7 @@ Only transformers 5.27 is allowed, since no other release has been run.
 
 ## Costs
 
-- Every rank evaluates all batches, so an evaluation takes at least as long as on one worker. In 0.5.0 the ranks shared one with under 256 KiB of predictions. This was not timed.
+- Every rank evaluates all batches, unless [their forward passes can be shared](shared-trainer-evaluation.md).
 - A program whose callbacks or `compute_metrics` can reach the data or the tokenizer has no preparers.
 - Once a mirror has changed, the loss of a [keeper](donors.md) sends the job back to a checkpoint. That includes every `Seq2SeqTrainer` that generates.
 

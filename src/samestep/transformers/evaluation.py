@@ -1,6 +1,7 @@
 """An evaluation is the stock loop, on every rank that calls it. See journal/trainer-rule.md.
 
-So whatever the program does in it, each rank has done once to every batch.
+So whatever the program does in it, each rank has done once to every batch. Only forward passes that
+run none of its code may be shared.
 """
 
 import json
@@ -16,6 +17,7 @@ from transformers.trainer_pt_utils import find_batch_size
 from samestep.data.manifest import Manifest
 from samestep.transformers import tallies
 from samestep.transformers.history import as_json
+from samestep.transformers.shared_batches import SharedBatches, may_share
 from samestep.worker.compilers import forget_history
 from samestep.worker.job import Job
 
@@ -31,10 +33,16 @@ class Evaluation:
         self._losses: list[tuple[int, Any]] = []  # Each batch's records and mean.
         self._logged: list[str] = []
 
-    def run(self, stock_loop: Callable[[], Any]) -> Any:
+    def run(self, stock_loop: Callable[[Any], Any], loader: Any, job: Job | None) -> Any:
+        """It is given the job if all ranks make this evaluation."""
         forget_history()
-        with tallies.counting(self._trainer) as tally, self._watching_batches(tally):
-            output = stock_loop()
+        trainer, shared = self._trainer, None
+        if job and may_share(trainer, job, loader):
+            shared = SharedBatches(trainer, job, loader, self._prefix)
+        with tallies.counting(trainer) as tally, self._watching_batches(tally, shared):
+            output = stock_loop(shared or loader)
+        if shared and trainer.callback_handler.eval_dataloader is shared:
+            trainer.callback_handler.eval_dataloader = loader
         for name, mean in tallies.means(tally.sums).items():
             if (name := self._prefix + name.removeprefix(self._prefix)) not in output.metrics:
                 output.metrics[name] = mean
@@ -64,14 +72,20 @@ class Evaluation:
         return metrics | last
 
     @contextmanager
-    def _watching_batches(self, tally: tallies.Tally) -> Iterator[None]:
+    def _watching_batches(
+        self, tally: tallies.Tally, shared: SharedBatches | None
+    ) -> Iterator[None]:
         trainer, own = self._trainer, vars(self._trainer)
         step, was_assigned = trainer.prediction_step, "prediction_step" in own
 
         def watched(model: Any, inputs: Any, *arguments: Any, **options: Any) -> Any:
             size = find_batch_size(inputs)
+
+            def on(batch: Any) -> Any:
+                return step(model, batch, *arguments, **options)
+
             with tallies.taking_logs(trainer, tally):
-                found = step(model, inputs, *arguments, **options)
+                found = shared.predict(on, inputs) if shared else on(inputs)
             if found[0] is not None:
                 self._losses.append((size, found[0].detach()))
             return found

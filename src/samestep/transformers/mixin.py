@@ -3,7 +3,6 @@
 import sys
 from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass
-from functools import partial
 from typing import TYPE_CHECKING, Any
 
 import torch
@@ -142,18 +141,19 @@ class TrainerMixin(_Base):  # type: ignore[misc]
         ignore_keys: list[str] | None = None,
         metric_key_prefix: str = "eval",
     ) -> Any:
-        arguments = dataloader, description, prediction_loss_only, ignore_keys, metric_key_prefix
-        stock_loop: Any = partial(super().evaluation_loop, *arguments)
+        arguments = description, prediction_loss_only, ignore_keys, metric_key_prefix
+        stock_loop = super().evaluation_loop
         job, training = self._samestep.job, self._samestep.training
         if training is None:
-            return stock_loop()
+            return stock_loop(dataloader, *arguments)
         caller, one = sys._getframe(1).f_code, evaluation.Evaluation(self, metric_key_prefix)
         # Another caller or another loop may be one rank's alone, or log something else.
-        is_stock = stock_loop.func.__code__ is Trainer.evaluation_loop.__code__
+        is_stock = stock_loop.__code__ is Trainer.evaluation_loop.__code__
         is_stock = is_stock and caller is Trainer.evaluate.__code__
         draws = training.own_draws() if is_stock and self.is_in_train else nullcontext()
         with self._unhurried(), draws:
-            output = one.run(stock_loop)
+            sharers = job if is_stock and training.is_scheduled else None
+            output = one.run(lambda loader: stock_loop(loader, *arguments), dataloader, sharers)
         if caller is Trainer.predict.__code__:
             return output
         counts = {f"{metric_key_prefix}_{x}": y for x, y in training.progress.trls_count().items()}

@@ -53,6 +53,14 @@ class SavedGenerators:
         generators = [torch.default_generator, *cuda.generators()] if torch else []
         self._torch = [(each, each.get_state()) for each in generators]
 
+    def are_current(self) -> bool:
+        """Whether nothing has been drawn since."""
+        return (
+            self._python == random.getstate()
+            and all(map(np.array_equal, self._numpy, np.random.get_state()))
+            and all(state.equal(generator.get_state()) for generator, state in self._torch)
+        )
+
     def restore(self) -> None:
         global _latest
         _latest = self._seed
