@@ -38,3 +38,11 @@ def test_every_element_is_copied(arrays, order):
     targets = [np.zeros_like(each, order=order) for each in arrays]
     copy_all(list(zip(targets, arrays, strict=True)))
     assert all(map(np.array_equal, targets, arrays))
+
+
+def test_small_arrays_start_no_thread_however_many_they_are(monkeypatch):
+    monkeypatch.setattr("samestep.state.bulk.ThreadPoolExecutor", None)
+    sources = [np.full(1 << 14, at) for at in range(200)]
+    targets = list(map(np.zeros_like, sources))
+    copy_all(list(zip(targets, sources, strict=True)))
+    assert scan_all(targets) == list(map(scan_one, sources))

@@ -90,6 +90,11 @@ class _Home:
         """Whether the home is that very array, and so follows it through a `resize`."""
         return self._is_whole and self.owner() is array
 
+    def has(self, array: NDArray[Any], place: MemoryPlace) -> bool:
+        """Whether that array, which lies in `place`, is as good as a view of the home."""
+        is_alike = place == self.place and array.flags.writeable == self._writeable and array.size
+        return bool(is_alike) and (x := self.owner()) is not None and _bounds(x) == self._bounds
+
     def holds(self, place: MemoryPlace) -> bool:
         return place == self.place and self.view(0, place) is not None
 
@@ -125,9 +130,12 @@ class Aliasing:
         self._orders = {name: order_of(array) for name, array in arrays.items()}
         self._strides = {name: (array.shape, array.strides) for name, array in arrays.items()}
 
-    def live_homes(self) -> Arrays:
+    def live_homes(self, known: Arrays | None = None) -> Arrays:
         """A view of each home whose memory has not been freed, by the name of its array."""
-        views = {name: home.view(0, home.place) for name, home in sorted(self._homes.items())}
+        views = {
+            name: known[name] if known and name in known else home.view(0, home.place)
+            for name, home in sorted(self._homes.items())
+        }
         return {name: view for name, view in views.items() if view is not None}
 
     def moved(self, address: int, tensor: Any) -> None:
@@ -140,9 +148,15 @@ class Aliasing:
         """The record for a snapshot. The top of this file explains its keys."""
         arrays = views_of(flat.sources)
         owners = [name for name, home in self._homes.items() if home.is_array(arrays.get(name))]
-        self._homes |= {name: _Home(arrays[name], arrays[name]) for name in owners}
-        homes, places = self.live_homes(), {name: place_of(x) for name, x in arrays.items()}
-        at_home = {name for name, home in homes.items() if places.get(name) == place_of(home)}
+        places = {name: place_of(x) for name, x in arrays.items()}
+        stayed = {
+            x
+            for x in arrays.keys() & self._homes.keys()
+            if self._homes[x].has(arrays[x], places[x])
+        }
+        self._homes |= {x: _Home(arrays[x], arrays[x]) for x in owners if x not in stayed}
+        homes = self.live_homes({name: arrays[name] for name in stayed})
+        at_home = stayed | {x for x in homes.keys() - stayed if places.get(x) == place_of(homes[x])}
         views = {}
         everything = {(True, name): home for name, home in homes.items()}
         everything |= {(False, name): x for name, x in arrays.items() if name not in at_home}

@@ -23,6 +23,7 @@ Array = NDArray[Any]
 Piece = TypeVar("Piece")
 
 _PIECE_BYTES = 8 << 20  # A smaller piece would not repay the start of a thread.
+_SMALL_BYTES = 256 << 10  # Threads would only hand each other the interpreter's lock.
 _MAX_THREADS = 4
 _PROBE = 64  # Elements. Most arrays that differ at all differ in their first few.
 
@@ -35,6 +36,8 @@ def copy_all(pairs: Sequence[tuple[Array, Array]]) -> None:
             device_arrays.copy(target, source)
         elif target.nbytes > _PIECE_BYTES and _are_contiguous(target, source):
             pieces += zip(_cut(target), _cut(source), strict=True)
+        elif target.nbytes < _SMALL_BYTES:
+            _copy(target, source)
         else:
             pieces.append((target, source))
     on_threads(lambda pair: _copy(*pair), pieces, sum(target.nbytes for target, _ in pieces))
@@ -72,12 +75,14 @@ def _scan_on_host(arrays: Sequence[Array]) -> list[tuple[int, bool]]:
     nbytes = sum(array.nbytes for array in arrays)
     if nbytes <= _PIECE_BYTES:
         return list(map(scan_one, arrays))
-    totals: list[list[tuple[int, bool]]] = [[] for _ in arrays]
+    totals = [[scan_one(array)] if array.nbytes < _SMALL_BYTES else [] for array in arrays]
     pieces = [
         (found, piece, number * _PIECE_BYTES)
         for found, array in zip(totals, arrays, strict=True)
+        if not found
         for number, piece in enumerate(_cut(array) if array.flags.c_contiguous else [array])
     ]
+    nbytes = sum(piece.nbytes for _, piece, _ in pieces)
     on_threads(lambda piece: piece[0].append(scan_one(*piece[1:])), pieces, nbytes)
     return [(sum(x for x, _ in found) % 2**64, any(x for _, x in found)) for found in totals]
 

@@ -16,6 +16,7 @@ from xxhash import xxh3_64_intdigest as _digest
 from samestep.state.bulk import scan_all
 from samestep.state.tensors import as_array
 from samestep.state.tree import Flattener, child_name
+from samestep.system.collector import paused
 
 LONGEST_PERIOD = 64
 """The most steps from one check of the state to the next."""
@@ -47,6 +48,7 @@ def period(cost: int, step_s: float = 0.0) -> int:
     return min(1 << (cost // allowed).bit_length(), LONGEST_PERIOD)
 
 
+@paused()
 def survey(values: dict[Any, Any]) -> StateDigests:
     """Digests the state, and also finds its NaNs, its size and what that costs."""
     found = {_KEYS: _digest(ascii(sorted(map(str, values))).encode())}

@@ -63,6 +63,7 @@ from samestep.state.tree import (
 )
 from samestep.state.versions import VersionedBuilder, versions_in
 from samestep.state.weak import reference
+from samestep.system.collector import paused
 
 Record = dict[str, Any]
 # By optimizer, the name that each of its parameters has in the pieces, if it has one.
@@ -75,6 +76,7 @@ _TIME_PER_CHECK_TIME = 200  # Checks between passes take at most 0.5% of the tim
 
 
 class State:
+    @paused()
     def __init__(self, user_state: dict[Any, Any] | None) -> None:
         if user_state is not None and type(user_state) is not dict:
             raise UsageError(
@@ -161,6 +163,7 @@ class State:
         if period_s >= _TIME_PER_CHECK_TIME * self._check_s:
             self.check()
 
+    @paused()
     def check(self) -> None:
         """Raises `UsageError` if training has changed anything that a restore would miss."""
         began = time.thread_time()
@@ -173,6 +176,7 @@ class State:
         if not self._is_checked:
             self.check()
 
+    @paused()
     def layout(self) -> dict[str, int]:
         """By key, digests of what a snapshot holds besides the values and the `MODES`."""
         record = self._record(self._flatten()[1])
@@ -205,6 +209,7 @@ class State:
         found = {at: list(map(names.get, parameters_of(x))) for at, x in objects if is_optimizer(x)}
         return {at: own for at, own in found.items() if any(own)}
 
+    @paused()
     def _file(self, links: str) -> tuple[Arrays, dict[str, str]]:
         tree, flat = self._flatten()
         record = self._record(flat) | {"sharded_axes": self.sharded_axes}
@@ -236,6 +241,7 @@ class State:
         """Writes those blocks of another snapshot that it has too, each at its offset."""
         return tuple(own_blocks.fill(target, lacking, self._flatten()[1].arrays.values()))
 
+    @paused()
     def restore(self, buffer: Any) -> None:
         """Loads the snapshot in `buffer` into the state, in place, and keeps no reference to it."""
         tree, arrays, declared, record, _, is_older, self.links = _read(buffer)

@@ -1,4 +1,4 @@
-"""Keeps the garbage collector away from what a process imports as it starts."""
+"""Keeps the garbage collector away from code that makes many objects, and no garbage."""
 
 import gc
 from collections.abc import Iterator
@@ -12,11 +12,20 @@ def lasting() -> Iterator[None]:
     Collections take a fifth of PyTorch's import, and find almost nothing. In a fork, the first
     would also write to every object, and so copy its page. See journal/ci-side-by-side.md.
     """
+    with paused():
+        try:
+            yield
+        finally:
+            gc.freeze()
+
+
+@contextmanager
+def paused() -> Iterator[None]:
+    """For a walk whose objects die when it ends. See journal/many-arrays.md."""
     collects = gc.isenabled()
     gc.disable()
     try:
         yield
     finally:
-        gc.freeze()
         if collects:
             gc.enable()

@@ -1,5 +1,6 @@
 """What a worker checks of its own state, and reports for the ranks to compare."""
 
+import time
 from collections.abc import Callable, Collection, Sequence
 from functools import cache, partial
 
@@ -19,7 +20,7 @@ from samestep.state.outside.carried import Carried
 from samestep.state.outside.preamble import Preamble
 from samestep.state.outside.restoring import VERSION, share_of
 from samestep.state.state import State
-from samestep.worker import replay_flag
+from samestep.worker import replay_flag, slow_saves
 from samestep.worker.donor import Donor
 from samestep.worker.first_changes import FirstChanges
 from samestep.worker.function_digests import reached_by
@@ -32,6 +33,7 @@ from samestep.worker.step import Step
 from samestep.worker.tripwire import Tripwire
 
 _MAX_NAME_LENGTH = 200
+_LITTLE_BYTES = 1 << 20  # Of carried data. More may itself be why a save is slow.
 _MAX_NAMES = 100  # For one checkpoint.
 
 
@@ -51,6 +53,7 @@ class SelfCheck:
         self._names: dict[str, StateDigests] | None = None
         self._carried: Carried | None = None
         self._glance = Glance()
+        self._has_advised = False
         self._is_new = True  # Until its first pass.
         self._made: dict[str, int] = {}  # See `Findings.preamble`.
         self._lost: dict[str, int] = {}  # See `Findings`. It is reported until a step is committed.
@@ -149,7 +152,14 @@ class SelfCheck:
         assert self._carried is not None
         self._is_taken, self._delivered_at_save = not self._has_run, self.delivered
         self._searched = True
-        return self._carried.save()
+        began = time.thread_time()
+        data = self._carried.save()
+        took_s = time.thread_time() - began
+        if took_s > slow_saves.SLOW_S and len(data) < _LITTLE_BYTES and not self._has_advised:
+            self._has_advised = True
+            if self._rank == 0:
+                slow_saves.name_remedy(self._carried.census, took_s)
+        return data
 
     def begin_body(self, go: Go) -> None:
         if self._size > 1 and not self._has_run:
