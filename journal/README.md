@@ -186,6 +186,8 @@ Each file here records one design decision: the problem, the options with their 
 - [Compiled code, and sizes that come from a tensor's values](sizes-from-values.md)
 - [Hugging Face's Trainer, as a mixin](trainer-mixin.md)
 - [All that a trainer has is saved, read afresh, or refused by name](trainer-rule.md)
+- [A Trainer's ranks share an evaluation's forward passes](shared-trainer-evaluation.md)
+- [A state of many arrays, and a checkpoint beside many rows](many-arrays.md)
 
 ## Audits, evaluation and metrics
 

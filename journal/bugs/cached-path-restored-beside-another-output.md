@@ -19,4 +19,6 @@ A first attempt was dropped, since it missed the environment, and ended three pr
 
 **An attempt that failed.** A design review refused every former path at the restore, which would cover native code too. It stopped forks that only read their parent's best model. No refusal is known that spares those.
 
+**Weighed, and not built.** A job could note the former file's time of change, and fail if that moves. The file would be lost by then, and a parent that is still running would stop its fork.
+
 **Test.** `tests/state/test_made_texts.py`, and an expected failure in `tests/open/test_misjudged_data.py`.
