@@ -39,9 +39,16 @@ def scores(prediction):
 
 rope = {"rope_type": "dynamic", "factor": 4.0, "rope_theta": 10.0} if kind == "rope" else None
 config = transformers.LlamaConfig(
-    **{"vocab_size": 40, "hidden_size": 16, "intermediate_size": 16, "num_hidden_layers": 1},
-    **{"num_attention_heads": 2, "pad_token_id": 0, "num_labels": 3, "initializer_range": 0.5},
-    **{"max_position_embeddings": 9 if rope else 32, "rope_parameters": rope},
+    vocab_size=40,
+    hidden_size=16,
+    intermediate_size=16,
+    num_hidden_layers=1,
+    num_attention_heads=2,
+    pad_token_id=0,
+    num_labels=3,
+    initializer_range=0.5,
+    max_position_embeddings=9 if rope else 32,
+    rope_parameters=rope,
 )
 settings = {"output_dir": "out", "use_cpu": True, "max_steps": 2, "save_strategy": "no"}
 settings |= {"eval_strategy": "steps", "eval_steps": 1, "per_device_eval_batch_size": 2}

@@ -87,7 +87,7 @@ class SharedBatches:
         if self._step is not None:
             return step(batch)
         self._step, codes = step, list[CodeType]()
-        sys.settrace(lambda frame, *_: codes.append(frame.f_code))  # type: ignore[arg-type]
+        sys.settrace(lambda frame, *_: codes.append(frame.f_code))
         try:
             found, metrics = self._apart(batch)
         finally:
