@@ -200,7 +200,7 @@ STORE_BUGS = {
         "True:\n        return blocks",
     ),
     "a step passes a checkpoint that failed": (
-        CheckpointSchedule._judge_split,
+        CheckpointSchedule._fail_split,
         "not self.essential",
         "True",
     ),
