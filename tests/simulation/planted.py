@@ -143,7 +143,7 @@ JOB_BUGS = {
 FOLLOWER_BUGS = {
     "a follower's slots go to nobody": (Running._directive_for, "following=cover.following,", ""),
     "machines differ on who covers": (Steps._run, "directive.loads", "directive.loads[place:]"),
-    "a resize loses a slot": (Pace.fit_counts, "even_counts(slots,", "even_counts(slots - 1,"),
+    "a resize loses a slot": (Pace.fit_counts, "self._even(slots,", "self._even(slots - 1,"),
     "results are kept under another step": (Steps._move_on, "keep(step,", "keep(step - 1,"),
     "a state is taken for another step's": (Supplier.donated, "donation.step", "donation.step - 1"),
     "a follower comes back unchecked": (Cover.must_check, wrappers.gives(False)),
