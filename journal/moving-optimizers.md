@@ -28,3 +28,16 @@ Muon in bfloat16, stopped there and resumed here, ended with the digests of 0.6.
 A first version wrote `torch.save` files, and opened torch's files by their paths. But both are pickles, of which samestep has none.
 So `export` puts the groups into the safetensors file's metadata, as JSON, and the program itself opens what `load_optimizer` reads.
 `load_state` joins the pieces only for a key that is asked for by name. Programs call it without `keys` to get the model, and would need several times the memory.
+
+## What it costs
+
+AdamW on two machines that shared four busy cores, in one run each. The larger model has 50 million weights, and 384 MiB of state.
+
+| First state | To the first pass, 0.13 million weights | 50 million | The worker's peak | Its private memory at step 9 |
+| --- | --- | --- | --- | --- |
+| None | 0.4 s | 4.1 s | 1,487 MiB | 574 MiB |
+| `load_optimizer`, from a DCP folder | 0.6 s | 5.2 s | 1,546 MiB | 640 MiB |
+| `load_state_dict` | 0.8 s | 6.7 to 9.6 s | 1,892 MiB | 619 MiB |
+
+The last figure was first 994 MiB. The guess was a reference that the job kept, but the tensors had been freed, and `malloc` had kept their pages. So the second pass trims the heap.
+Exporting that state took 3.6 s and 826 MiB.

@@ -56,3 +56,18 @@ The 131 optimizers of `pytorch_optimizer` 4.1.2 and transformers' Adafactor each
 The three with other bits keep what `eigh` or `qr` returns, which lies by columns. The piece gave it back by rows, and a product then rounds otherwise.
 The trial had not seen that, since it kept the state as tensors. It now packs the state between its steps, as a holder does.
 Most of the 19 use a sum over all tensors, as Prodigy and D-Adaptation do, or keep objects in their state.
+
+## What it costs
+
+Two machines shared four cores of a busy host, with `copies=1`, float32 linear layers and almost no computing. Each figure is the median step of one run, so only large gaps count.
+
+| Optimizers | 0.13 million weights in 16 tensors | 50 million in 24 |
+| --- | --- | --- |
+| AdamW, cut | 69 ms | 1.24 s |
+| AdamW and SGD, both cut | 63 ms | 1.33 s |
+| Muon and AdamW | 67 ms, and 38 ms unsharded | not run |
+| A subclass of AdamW with a `step` of its own | 117 ms | 1.56 s |
+| torchao's AdamW8bit | 177 ms | 2.85 s, and 2.18 s unsharded |
+
+torchao compiles a kernel for each shape, so its first step took 14 and 23 s. The update of one piece by torch's fused AdamW did not get slower.
+In three alternate runs it took 0.24 to 0.26 ms of CPU time before and 0.22 to 0.23 after for 16,384 weights, and 10.0 to 14.1 ms and 8.0 to 11.1 for two million.

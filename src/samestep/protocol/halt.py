@@ -35,4 +35,8 @@ def left_early(step: int, ranks: Collection[int]) -> MustHalt:
 
 def other_cut(*, had_one: bool) -> MustHalt:
     had = "one of other tensors, or with another `whole` or `round_sums`" if had_one else "none"
-    return MustHalt(Exit.USAGE, f"the program has a `Sharded`, but the job began with {had}")
+    return MustHalt(
+        Exit.USAGE,
+        f"the program has a `Sharded`, but the job began with {had}. To change that, start a new "
+        "run that loads this one's state before `join`",
+    )

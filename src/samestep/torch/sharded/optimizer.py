@@ -20,6 +20,7 @@ from samestep.device import cuda
 from samestep.state.state import State
 from samestep.state.tensors import parameters_of
 from samestep.system.kept import kept_pages
+from samestep.system.linux import trim_heap
 from samestep.torch.buckets import Reentry, two_gradients
 from samestep.torch.outcome import PendingUpdate
 from samestep.torch.sharded import absent, parameters
@@ -61,7 +62,8 @@ class ShardedOptimizer:
             raise UsageError("with shard=True, the optimizer must have parameters of the model")
         loaded = take_loaded(optimizers)
         readers = {x: y for each in loaded.values() for x, y in each.readers.items() if x in names}
-        self._given, self._has_first_state = FirstState(optimizers, names, readers), True
+        self._given, self._passes = FirstState(optimizers, names, readers), 0
+        self._had_state = any(name in self._given for name in self._first)
         self._frozen = [name for name in self._first.frozen if name not in self._given]
         self._at_first: dict[Optimizer, OtherUpdate] = {}
         self._restless = []  # These update a parameter even in a step that gives it no gradient.
@@ -242,11 +244,13 @@ class ShardedOptimizer:
 
     def _let_go(self) -> None:
         """The pieces have been built."""
-        if self._has_first_state:
-            self._has_first_state = False
+        self._passes += 1
+        if self._passes == 1:
             self._given.let_go()
             for guard in self._guards:
                 guard.let_go()
+        elif self._passes == 2 and self._had_state:  # The job has held it until the first ended.
+            trim_heap()
 
     def _windows(
         self, part: Part, parameter: Tensor, gradient: Tensor, weight: float
