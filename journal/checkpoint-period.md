@@ -7,16 +7,20 @@
 | | Taken as | Why |
 | --- | --- | --- |
 | M | The job's running time and half an hour, over one more than the checkpoints that it has gone back to | It is in the ledger, so a new leader knows it. A user's own resumes count too |
-| C | Half the [pause](pauses.md), the time for which shares held votes beyond a step, and 2% of the writing time | The two fractions are guesses. A pause includes the last update, which took 3 to 6.6 s on 32 real machines |
-| | The least of the last three, without step 1's, and 0.25 s at least | Faults only add to it. The floor keeps a small job to one save in 30 s, until it has gone back |
+| C | Half the [pause](pauses.md), the time for which shares held votes beyond a step, and a fifth of the writing time, up to one step | Both fractions are fitted to one real run, below. A pause includes the last update |
+| | The least of the last three, and 0.25 s at least | Faults only add to it. The floor keeps a small job to one save in 30 s, until it has gone back |
 
-With steps of 55 s, a pause of 8 s and a write of 25 s, that is every second step, and with a write of 100 s every third. After two hours with no loss it is every fifth.
+With steps of 55 s and a pause of 8 s, that is every third step for a write of 25 s, and every fourth for one of 55 s or more.
 
-**Options that lost.** None was run on a pool.
+**A wrong guess.** The writing time first counted for 2%, and step 1's save was not measured. A pool of 26 real machines then saved in four of its first five steps, with writes of 45 to 55 s.
+Slots began at 4.5 to 8.4 s, for 2.5 s with no pause. With their waits they took 47 to 51 s in the first two steps, for 38.5 s of compute. So a save cost 10 to 15 s, where the rule had about 3.
+That run had no calm step without a save, so the figure is an estimate.
+
+**Options that lost.**
 
 | Option | Why not |
 | --- | --- |
-| The difference between a step that saves and one that does not | Calm steps on real machines ran from 57 to 74 s, and the cost is about 5 |
+| The difference between a step that saves and one that does not | Calm steps on real machines ran from 57 to 74 s, which is more than a save costs, and a pool's size keeps changing |
 | All writing time beyond a step | Built first. Once shares were set aside, a store that took 100 s held nobody up, but would have set the longest period |
 | The mean of three saves | Built first. One cold save then sets the period for three |
 

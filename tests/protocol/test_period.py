@@ -20,11 +20,12 @@ def steps_between(*, pause_s=8.0, held_s=5.0, took_s=25.0, run_s=0.0, losses=0):
 
 
 def test_it_follows_what_a_save_costs_and_how_often_the_job_goes_back():
-    assert steps_between() == 2
-    assert steps_between(run_s=3600, losses=12) == 1
-    assert steps_between(run_s=7200) == 5
-    assert steps_between(took_s=100) == 3
-    assert steps_between(held_s=65, took_s=100) == 4
+    assert steps_between(took_s=5) == 2
+    assert steps_between() == 3
+    assert steps_between(took_s=55) == steps_between(took_s=100) == 4
+    assert steps_between(held_s=70, took_s=100) == 6
+    assert steps_between(run_s=3600, losses=5) == 2
+    assert steps_between(run_s=3600) == 6
 
 
 def test_it_has_bounds():

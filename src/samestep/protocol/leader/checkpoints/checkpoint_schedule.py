@@ -316,7 +316,7 @@ class CheckpointSchedule:
             max(self._unsplit - 1, 0),
         )
         self._took_s = abs(date - self._began_at) - self._history.step_s if step else 0.0
-        if step > 1 and not self.essential:  # The first update is slow, for its fresh memory.
+        if step and not self.essential:
             held_s = max(each.held_s for each in reports.values()) * (not self._carried)
             self.period.note_save(self._pause_s or 0.0, held_s, abs(date - self._began_at))
         old, self._answered = self._history.checkpoints.get(step) or draft, request

@@ -12,7 +12,7 @@ from samestep.protocol.history import History
 
 _FIRST_GUESS_S = 1800.0  # Of M. It counts as much as one loss that the job has had.
 _LEAST_COST_S = 0.25  # A store's requests cost money, however little time they take.
-_WRITING_COST = 0.02  # Of the time for which a save shares links and cores with a step.
+_WRITING_COST = 0.2  # Of the time for which a save shares links and cores with its step.
 _PAUSE_COST = 0.5  # The rest is the last step's update, which the next must wait for anyway.
 _MEASURED_SAVES = 3  # A fault or a cold machine only ever adds to a cost, so the least counts.
 
@@ -37,5 +37,5 @@ class Period:
     def note_save(self, pause_s: float, held_s: float, took_s: float) -> None:
         """See `Saved` for `held_s`."""
         stall_s = _PAUSE_COST * pause_s + max(held_s - self.step_s, 0.0)
-        self._costs_s.append(stall_s + _WRITING_COST * took_s)
+        self._costs_s.append(stall_s + _WRITING_COST * min(took_s, self.step_s))
         self.save_s = took_s
