@@ -16,12 +16,21 @@ Every holder read its own pieces, eight at a time, beside a window of 32 MiB for
 | The pieces are there | 112 to 150 | 107 to 128 |
 | The replayed step's votes | 158 | 115 to 128 |
 
-After the loss of all eight, the weights had come 104 to 119 s after the view, and later than the pieces.
 The second column has two changes, whose times we did not part:
 
 - **A machine reads no piece until it has the weights.** The pieces then come beside the first step, which needs them only at its end.
 - **A piece that no member has comes in once,** to its owner, which passes it on. With three copies the store gives 21 GiB, for 57. The price is that each machine also sends two thirds of its share.
   A holder in another zone still reads for itself. The same rule [saves a leaver's last copies](bugs/short-notice-lost-a-piece.md).
+
+At first an owner's reads and its requests to other owners shared one window of eight, so no copy began until the last read. They now have one each.
+
+| Seconds from the view, when all eight are lost | At first | With those two changes | And two windows |
+| --- | --- | --- | --- |
+| The weights are there, and slots begin | 104 to 119 | 24 to 42 | 32 to 42 |
+| The pieces are there | 79 to 106 | 84 to 148 | 95 to 116 |
+| The replayed step's votes | 173 | 151 | **116** |
+
+Other changes to the step landed between those runs.
 
 **Wrong guesses.** We meant to read the weights in shares, and to read them while the program starts. Both were already so.
 
@@ -69,3 +78,21 @@ This helps only while the newest checkpoint is the present step's. With a store 
 
 A machine that goes back kept its arena at the old view's size until its new worker had started, while it read a share that may be twice the old one.
 By the budget's figures, a pool that falls from 29 machines to 15 could reach 15.6 GiB of its 15.68, if the store is quick and the program slow to start. The arena now takes the new view's size first, which is 1.8 GiB less. That was counted, and not run at full size.
+
+## The stand-in's goal is missed
+
+`benchmarks/large_stand_in.py --machines 16 --millions 100 --clock 4 --copies 3 --gib 19 --steps 7 --events 2:lose 3:join 6:wipe` was to take 500 s. These are two runs of d1c6192a on 32 cores, with equal digests and every change of that time.
+The host was busy, and more so in the first. 0.6.0's figures are from an earlier measurement, and were not taken in turn with these.
+
+| The target's seconds | 0.6.0 | First run | Second run |
+| --- | --- | --- | --- |
+| The launch and step 0 | | 120 | 85 |
+| The step with a loss | | 89 | 84 |
+| The step in which all are lost | 265 | 217 | 163 |
+| Steps replayed | | 2 | 1 |
+| In all | 735 | **642** | **543** |
+
+The 163 s are 20 of the lost step, about 40 for the start and the read, and two steps. So what is left is the program's start, which this clock makes four times as long, and [the replayed step](proof-by-slots.md).
+The stand-in's store is a local folder, so it shows little of the changes above.
+
+With the pool's own period for checkpoints, one run at ce04bbf6 took 773 s, and replayed five steps. The faster clock does not shorten the pool's guess of the time between losses, so the stand-in still states 300 s.
