@@ -65,6 +65,15 @@ In `tests/protocol/test_pace.py` one machine of eight is replaced before every s
 - **That uneven counts need a forecast.** For 20, 22, 25 and 27 even machines it chose the even split. Simulated steps took 63 to 71, 58 to 61, 55 to 59 and 52 to 55 s, with only 64 pieces, where compute and the tail take 62, 58, 51 and 48.
 - **An arena that grows to a whole stack at once.** A program that gave one tensor of 48 a gradient took 450 MiB more. Now it stays within four times what the attempt has seen.
 
+## On 26 real machines, afterwards
+
+One run had most of these changes. From the norm to the last machine's differences took 3.2 to 8.7 s in five steps, for 6.6 to 14.5 in the first run's eight. Its two steps at width 4 took 71 and 72 s, each beside a checkpoint, where the limit is 51.
+
+- **Nearly all machines waited up to 10 s for room in mid-step,** with their links almost idle. On 26 machines the senders' room is just the stack of two vectors. So a slot that needs the second waits until the last piece of the subtrees before has left, and one slow machine holds up all. On 32 there is 8% more.
+- **The slowest machine's link ended both steps, and it kept its 11 slots.** By our estimate from the stamps, its flows ran at half the rate of the others'. But the rate out errs upwards, about threefold here, and it is judged against the lower of the two medians. We think that it therefore passed as usual. The rates were not recorded.
+
+Neither is mended. Counts of 12 and 8 in place of 11 send 30% fewer subtrees in as many rounds. But on 13 simulated machines whose links vary by a quarter, that gave 56.5 s a step for 55.8, over four seeds, so it was not built.
+
 ## Where the rest goes
 
 On the stand-in, before these changes: 3.8 s until the slots begin, 35.7 in slots, 8 for the last sums and 4 for the differences. Of the slots' 4 s too many, the larger part is the simulated compute's own overshoot.
