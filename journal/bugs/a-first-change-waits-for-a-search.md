@@ -30,7 +30,7 @@ It must keep nothing alive. A first version did, through a nested function that 
 And a call with a `*` argument, or with a `file` that is not the terminal, again makes its rank a keeper. Other calls of `print`, `open`, `os.kill` and the like still do not.
 
 **The price.** A script with a counter and much unchanged data in memory replays at a loss without notice, as in 0.6.0. Nothing but reading that data shows that it is unchanged.
-A Trainer with a counting callback and 1,000 rows in a list of dicts is such a script, at steps of 0.2 s. One that carries nothing pays for no watch.
+A Trainer with a counting callback and 1,000 rows in a list of dicts took 19 to 34 ms a vote, and replayed. Once the addresses were compared as one array it did not, in one run on busy cores. One that carries nothing pays for no watch.
 
 **Left.** The watch was run beside a full search in 13,700 passes of the programs in `tests/state`, and missed nine changes.
 Eight were of data that the state let go of. That happens on all ranks, so the donor's own search names it, and the job goes back.
