@@ -33,6 +33,11 @@ def by_a_mask(experts, rows, chosen):
     return result
 
 
+def by_a_mask_of_columns(experts, rows, chosen):
+    """torch's code for this has a slice among its constants, and so has no hash."""
+    return rows + experts[0](rows[None][:, chosen == 0]).sum()
+
+
 def by_counts(experts, rows, chosen):
     order, counts = chosen.argsort(), nn.functional.one_hot(chosen, EXPERTS).sum(0).tolist()
     done = [expert(own) for expert, own in zip(experts, rows[order].split(counts), strict=True)]
@@ -83,5 +88,6 @@ def outcome(route):
 if __name__ == "__main__":
     torch.manual_seed(0)
     forget_history()
-    routes = by_nonzero, by_those_hit, by_a_mask, by_counts, with_every_kind_of_variable()
+    routes = by_nonzero, by_those_hit, by_a_mask, by_a_mask_of_columns, by_counts
+    routes += (with_every_kind_of_variable(),)
     print(json.dumps({route.__name__: outcome(route) for route in routes}))

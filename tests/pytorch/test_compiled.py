@@ -75,7 +75,7 @@ def test_a_trained_model_is_exported_with_a_dynamic_axis(shell):
 def test_experts_are_not_compiled_for_each_count_of_rows(shell):
     script = Path(__file__).with_name("compiled_experts.py")
     ways = json.loads(shell.run(script, program=[sys.executable]).out.splitlines()[-1])
-    assert [*ways.values()] == [{"later graphs": 0, "compiles the rest": True}] * 5, ways
+    assert [*ways.values()] == [{"later graphs": 0, "compiles the rest": True}] * 6, ways
 
 
 EXPERTS = """

@@ -181,9 +181,9 @@ def _give_up(make_error: Call, /, *arguments: Any, **keywords: Any) -> None:
         frame.has_value_size |= value_sizes.is_at_one()
 
 
-def _finish_code(_original: CodeType, made: CodeType) -> CodeType | None:
+def _finish_code(original: CodeType, made: CodeType) -> CodeType | None:
     frame = _frame.get()
-    return value_sizes.with_eager_calls(made) if frame and frame.has_value_size else None
+    return value_sizes.with_eager_calls(made, original) if frame and frame.has_value_size else None
 
 
 def _is_general(graph: Any) -> bool:

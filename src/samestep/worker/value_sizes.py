@@ -36,8 +36,11 @@ def is_at_one() -> bool:
     return error is not None
 
 
-def with_eager_calls(code: CodeType) -> CodeType:
-    """Code with the same variables, which hands them to `code` while torch compiles no frame."""
+def with_eager_calls(code: CodeType, original: CodeType) -> CodeType:
+    """Code with the same variables, which hands them to `code` while torch compiles no frame.
+
+    It is rewritten from the `original`, since torch hashes that, and `code` may hold a slice.
+    """
     tools = sys.modules["torch._dynamo.bytecode_transformation"]
     make, starred = tools.create_instruction, code.co_flags & (CO_VARARGS | CO_VARKEYWORDS)
     count = code.co_argcount + code.co_kwonlyargcount + starred.bit_count()
@@ -66,7 +69,7 @@ def with_eager_calls(code: CodeType) -> CodeType:
             make("RETURN_VALUE"),
         ]
 
-    made = tools.transform_code_object(code, write)
+    made = tools.transform_code_object(original, write)
     stub: CodeType = made[0] if isinstance(made, tuple) else made  # By the version of torch.
     return stub
 
