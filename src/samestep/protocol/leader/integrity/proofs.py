@@ -286,6 +286,11 @@ def refuted(
             "have changed `state` as the others do not. To go on from before that, use "
             f"`samestep fork --at {history.fork_point(owed.start)}`."
         )
+    elif history.edited and cause is Cause.OTHER_STATE and step == history.cursor > history.origin:
+        remedy += (  # A fork at `step` would keep the state that a stop or a pause has recorded.
+            f" If the pass of step {step - 1} is to change too, that is "
+            f"`samestep fork --at {history.fork_point(step - 1)}`."
+        )
     elif not causes:
         remedy += " Faulty hardware, then or now, can also cause this."
         if in_results and step < history.cursor:
