@@ -1,5 +1,8 @@
 """Pieces that wait on a machine's own disk for a slow store."""
 
+import shutil
+from unittest.mock import patch
+
 import numpy as np
 import pytest
 
@@ -22,3 +25,11 @@ def test_the_copies_outlive_an_update_and_leave_no_file(tmp_path):
 def test_a_folder_in_memory_or_none_at_all_takes_nothing(tmp_path):
     assert set_aside(tmp_path / "missing", PARTS) is None
     assert set_aside("/dev/shm", PARTS) is None
+
+
+@pytest.mark.parametrize(("free", "is_taken"), [(2**30, False), (2**30 + 207, True)])
+def test_it_leaves_room_for_the_ledger_and_the_programs_files(tmp_path, free, is_taken):
+    usage = shutil.disk_usage(tmp_path)._replace(free=free)
+    on_a_disk = patch("samestep.agent.aside.is_on_own_disk", return_value=True)
+    with on_a_disk, patch.object(shutil, "disk_usage", return_value=usage):
+        assert (set_aside(tmp_path, PARTS) is not None) == is_taken

@@ -2,6 +2,7 @@
 
 import logging
 import mmap
+import shutil
 from collections.abc import Sequence
 from itertools import accumulate
 from pathlib import Path
@@ -13,6 +14,7 @@ from samestep.system.disks import is_on_own_disk
 from samestep.transport.memory import Bytes
 
 log = logging.getLogger(__name__)
+_LEFT_FREE = 2**30  # The ledger and the program write to that disk too.
 
 
 def set_aside(folder: Path, parts: Sequence[Bytes]) -> list[Bytes] | None:
@@ -24,6 +26,8 @@ def set_aside(folder: Path, parts: Sequence[Bytes]) -> list[Bytes] | None:
     if not (any(ends) and is_on_own_disk(folder, or_in_memory=False)):
         return None
     try:
+        if shutil.disk_usage(folder).free < ends[-1] + _LEFT_FREE:
+            return None
         with TemporaryFile(dir=folder) as file:
             file.writelines(each.data for each in parts)
             file.flush()
