@@ -9,3 +9,4 @@
 The smallest clusters that answer are the targets' own.
 3. Do the new saves, losses and resumes hold at full size, in time and within 16 GiB? One host has a sixteenth of the model. A quarter of seed 21 asks that before a whole hour is spent, since it loses all machines early and comes back on 16.
 4. How many steps does the bad hour of seed 6 make, with a fixed pool's digests? And how fast are 15 machines?
+5. Does a pool with its own coordinators hold at 500 machines, through churn and a killed leader? One host fits 48 agents, and the simulator has no sockets and no store.
