@@ -114,7 +114,7 @@ def clips_otherwise(parameters, clip):
         ("torch.nn.utils.clip_grad_norm_", clips_otherwise),
         ("torch._C._storage_Use_Count", None),
         ("samestep.torch.shared.aliases._holders", lambda _: aliases._holders_of_one()),
-        ("samestep.worker.machine_memory._MADV_POPULATE_WRITE", 999),
+        ("samestep.worker.machine_memory.MADV_POPULATE_WRITE", 999),
         ("samestep.worker.machine_memory.MachineMemory.written", lambda *_: []),
         ("samestep.worker.machine_memory.MachineMemory.follow", lambda *_: None),
     ],
