@@ -246,5 +246,6 @@ def test_a_newcomer_gets_no_state_during_a_step_that_recalls_another(monkeypatch
     world.run(0.1)
     assert known(newcomer).step is None
     del donor.member.from_leader, recalled.member.from_peer
+    world.disturb()  # Messages have been lost until now.
     monkeypatch.undo()
     assert finishes(job) and history.cursor > step

@@ -120,7 +120,7 @@ class Changes:
             return Compared(step, state)
         if not end.has_notice:
             term.roster.replace_slow([x for x in machines if x.id in end.leaving], machines)
-        term.unbegun = step
+        term.unbegun, self._cover.entrants.is_dealt = step, False
         return end
 
     @property

@@ -36,6 +36,7 @@ class Entrants:
         self.ids: frozenset[int] = frozenset()
         self.donors: dict[int, int] = {}  # By entrant.
         self.shares: dict[int, float] = {}  # By entrant, of the time that the others compute for.
+        self.is_dealt = False  # Not while the ranks have only compared their states at this step.
         self._history, self._lateness = history, lateness
         self._entry_s = _FIRST_GUESS_S
         self._opened: tuple[int, Sequence[Machine]] | None = None
@@ -50,9 +51,10 @@ class Entrants:
 
     def open(self, step: int, machines: Sequence[Machine]) -> bool:
         """Returns False if the slots are dealt, so that an entry would move finished ones."""
-        if is_new := self._opened != (step, machines):
+        if self._opened != (step, machines):
             self._learn(step, machines)
-            self._opened, self.shares = (step, machines), {}
+            self._opened, self.shares, self.is_dealt = (step, machines), {}, False
+        is_new, self.is_dealt = not self.is_dealt, True
         self.ids, self.donors = frozenset(), {}
         return is_new
 
