@@ -70,6 +70,16 @@ def test_a_resume_can_use_it_from_that_steps_commit(job):
     assert comes_back(job) == step
 
 
+def test_a_replay_says_that_a_pass_has_run_though_a_pause_came_after_it(job):
+    history, step = job.referee.history, begins_save(job)
+    comes_to(job, step + 3)
+    assert history.compared_at == step + 1
+    for agent in job.agents():
+        agent.local_workers[0].crash()
+    assert job.world.run(60, lambda: directive(job).replayed and directive(job).step == step)
+    assert directive(job).pass_done
+
+
 def test_a_view_that_ends_within_the_step_does_not_spoil_it(job):
     for agent in job.agents():
         agent.disk.hung_until = job.world.now + 3

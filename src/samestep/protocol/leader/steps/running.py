@@ -484,7 +484,8 @@ class Running:
         # A replay lets the program skip parts of a pass that has run before. It must not if that
         # pass evaluated or left the loop, since later steps may depend on what it decided.
         decisive = step + 1 in history.evaluations or step + 1 == history.left_at
-        decisive |= step + 1 == history.compared_at  # The ledger may lack that pass's metrics.
+        # That pass's metrics reach the ledger only with the next commit.
+        decisive |= step + 1 == history.compared_at == history.cursor
         # But in `samestep replay` no pass is the job's own, and none may write over its files.
         rerun = policy.replay_from is not None
         ahead, matched = self._view.ahead, history.matching.upto
