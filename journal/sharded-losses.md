@@ -78,7 +78,7 @@ Now a member is given up after two missed heartbeats if a peer's connection to i
 
 It had to miss two deadlines, of 60 and 120 s, and the first miss retried the step for nothing. With `balance` it is now replaced once the step is a whole step late, most machines wait,
 and nothing has moved on its own for the time-out (`leader/membership/hung_holders.py`). That happens once in a step, and doubles both limits, so a slot that is long on any machine costs one worker.
-Passes, evaluations and new workers are left to the deadlines.
+Passes, evaluations and new workers are left to the deadlines. So are workers that are at work, and rank 0's machine, since [a long slot cost a pass](bugs/a-long-slot-was-taken-for-a-hang.md).
 
 A machine that is slow but moves is still waited for, until the pace gives it fewer slots. At a half and a quarter of the usual speed that took two slow steps, and steps then took 23 s.
 At a tenth, a simulated slot was silent for longer than the time-out. That machine was replaced, came back as slow, and was replaced again before the pace had learnt of it. So each machine is now replaced only once, until the patience has worn off.

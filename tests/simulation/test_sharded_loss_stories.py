@@ -221,6 +221,16 @@ def test_a_slot_that_is_long_on_any_machine_costs_one_worker():
     assert sum("hung" in each.reason for each in job.history.recent_views) == 1
 
 
+@pytest.mark.parametrize(("slot", "is_at_work"), [(20, True), (2, False)], ids=["work", "rank 0"])
+def test_a_long_slot_costs_no_pass_of_rank_0_and_no_worker_that_works(slot, is_at_work):
+    job = Pool()
+    job.long_slot = STEP, slot
+    for agent in job.agents():
+        agent.is_at_work = lambda _: is_at_work
+    job.reach(STEP + 1)
+    assert job.history.view.number == 1
+
+
 def test_a_worker_that_stalls_for_less_than_a_step_is_waited_for():
     job = Pool()
     job.world.run(5)

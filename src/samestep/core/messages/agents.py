@@ -358,6 +358,7 @@ class Activity(Record, frozen=True):
     exempt: tuple[int, ...] = ()  # Ranks that are in `job.unhurried()`, or whose pass has failed.
     worked_s: float = 0.0  # How far into `quiet_s` a rank went on computing, reading or writing.
     paused: tuple[int, ...] = ()  # Busy ranks that a signal has stopped for a machine time-out.
+    idle_s: float = 0.0  # In a sharded job, how much of `quiet_s` has passed since a rank worked.
 
 
 class LoopProgress(Record, frozen=True):

@@ -54,7 +54,7 @@ class Heartbeats:
             False  # It stays set, or the leader could try slow disks in turn for ever.
         )
         self._number, self._sent_at = 0, self._port.now()
-        self._awake_since = self._worked_at = self.answered_at = self._sent_at
+        self._awake_since = self._worked_at = self._seen_at_work = self.answered_at = self._sent_at
 
     @property
     def is_newcomer(self) -> bool:
@@ -237,10 +237,12 @@ class Heartbeats:
         starting = [worker for worker in workers if worker.start is None]
         now = self._port.now()
         silent_s = min(quiet_s, now - self._awake_since)
-        if silent_s > context.policy.deadline_s and any(
+        is_overdue = silent_s > context.policy.deadline_s
+        may_hang = context.pieces.specs and silent_s > context.policy.machine_timeout_s / 2
+        if (is_overdue or may_hang) and any(
             self._port.workers.is_at_work(x.local_rank) for x in workers if x.busy or x.evaluating
         ):
-            self._worked_at = now
+            self._seen_at_work, self._worked_at = now, now if is_overdue else self._worked_at
         # The others lag a survivor only once they have had as long as it took.
         is_met = context.view is not None and context.view.ahead == context.step
         lag_s = max(quiet_s - is_met * max((x.head_start_s for x in workers), default=0.0), 0.0)
@@ -261,6 +263,7 @@ class Heartbeats:
             exempt=tuple(worker.rank for worker in workers if worker.exempt),
             paused=self.paused,
             worked_s=max(self._worked_at - (now - silent_s), 0.0),
+            idle_s=min(silent_s, now - self._seen_at_work),
         )
 
     def _loop_progress(self) -> LoopProgress:

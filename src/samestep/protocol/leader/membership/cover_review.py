@@ -132,6 +132,7 @@ class CoverReview:
         agents = {each.machine.id for each in hung}
         rest = {each.machine.id: each for each in heard if each.machine.id not in agents}
         is_safe = len(heard) == len(cover.contributors) and len(rest) > 1
+        is_safe &= next(iter(term.members)) not in agents  # It has rank 0.
         if not (
             hung and is_safe and cover.may_lose(agents) and are_whole(term.history, step, rest)
         ):
@@ -142,7 +143,9 @@ class CoverReview:
         for each in hung:
             term.port.send(each.machine.id, Evict(term.directive.view, each.activity.busy))
         ranks = spell(rank for each in hung for rank in each.activity.busy)
-        return EndOfView(f"ranks {ranks} hung for {min(x.activity.quiet_s for x in hung):.0f} s")
+        reason = f"ranks {ranks} hung for {min(x.activity.idle_s for x in hung):.0f} s"
+        term.port.warn(f"{reason} in step {step}, so they are replaced. See --machine-timeout")
+        return EndOfView(reason)
 
     def _ask(self) -> int:
         """Calls for reports, and returns that directive's serial."""

@@ -4,7 +4,9 @@ Nobody keeps new weights for a follower, so a holder cannot be covered and catch
 worker is started again instead, and the others go on meanwhile. Since that costs more than a cover,
 the worker gets the time-out, and the step must be a whole step late. A slot may be long on any
 machine, so this happens once in a step, and doubles the patience. A machine may be only very slow,
-which the pace learns by waiting, so it also happens once to each. See journal/sharded-losses.md.
+which the pace learns by waiting, so it also happens once to each. A worker that computes, reads or
+writes is left to the deadlines. So is rank 0's machine, since a new worker misses passes, and rank
+0's log and export. See journal/sharded-losses.md.
 """
 
 from collections.abc import Sequence
@@ -29,8 +31,8 @@ class HungHolders:
             return []
         if patience > 1 and any(each.machine.id in self._agents for each in busy):
             return []
-        is_quiet = all(each.activity.quiet_s > patience * timeout_s for each in busy)
-        return busy if is_quiet and all(_is_in_body(each, step) for each in heard) else []
+        is_idle = all(each.activity.idle_s > patience * timeout_s for each in busy)
+        return busy if is_idle and all(_is_in_body(each, step) for each in heard) else []
 
     def replaced(self, agents: set[int], step: int) -> None:
         patience = self._patience_at(step)
