@@ -23,18 +23,37 @@ The replica has copies of the groups and attributes, in which the twin stands fo
 works, and so does an attribute such as `p.lr_mul`. The model and inner optimizers are replaced by objects that refuse any use.
 The program's own optimizer steps in the pass with those tensors hidden, and so advances counts such as `group["step"]`.
 
-Three checks keep that from giving other weights than plain PyTorch:
+That gives plain PyTorch's weights only if no tensor's update depends on another's.
 
-1. **A trial before the loop,** of four steps with gradients of 1, 1e4, 1e-4 and 1. A trial on fresh tensors would miss a `step`
-   that knows a parameter by `id` or through a variable. So the reference runs on the program's own `Parameter` objects, whose data are
-   swapped for tensors of at most 12 along each axis. If `step` raises on those, it gets the true shapes. A rate of 0, as at the start of a warm-up, is raised for the trial.
-2. **Each update** must leave the replica's groups and attributes as a step with no tensor leaves them. That catches a shared estimate, even one that begins late.
-3. **If the trial's fifth step,** which has no gradients, moves anything, then a real step in which a parameter has no gradient is refused.
+### Knowing that it does not
 
-The trial, and the update that shows a state's form, use the optimizer as it was in the job's first state. A first version used the restored one,
+The first version tried four steps on small tensors before the loop. [Five ordinary subclasses passed that, and trained wrongly](bugs/sharded-step-couples-late.md).
+
+| Option | Verdict |
+| --- | --- |
+| A longer trial, at later counts and with an infinite gradient | It cannot see a coupling that the loop turns on, or one that only large tensors have |
+| A poisoned or traced companion in each update | Not built. A trace ends at `.item()`, and a companion shows nothing of a coupling between two other kinds of tensor |
+| Trace all tensors on the meta device in each step | Not built. Branches depend on counts in the state, which only the holders have |
+| Refuse all that are not vetted, or let the program vouch for one | The first turns every lab's own optimizer away. The second leaves the wrong weights possible |
+| **Check in each update that the code cannot tell how many parameters there are** | Chosen. It replaced the trial |
+
+The argument is an induction. The replica's lists of parameters and its `state` are stand-ins, which can be gone through only by one of torch's own
+steps or by a plain `for` statement. Each round of such a loop must end with everything as it began: the groups, the attributes, the outer variables that
+the code names, and the frame's *live* variables, which are those that may be read before they are set again. Every holder checks that for its own tensors, at their true
+shapes and values. A tensor with no gradient gets a round too, in which it may not be touched. So among all tensors, each round would begin just as it does alone.
+
+- Liveness comes from the bytecode. `enumerate`, comprehensions and generators keep values on the interpreter's stack, so they are refused, as is a `break`.
+- A `TorchFunctionMode` refuses any use of another parameter, which an attribute may hold.
+- A twin is not its parameter for `is` or `id`. So a `step` is refused if an outer variable that it names has the model, a parameter or a parameter's `id`.
+- The update must leave the groups and attributes as a step with no tensor leaves them, which is what the pass does. That step may draw no random number, since each piece has its own seed.
+- An optimizer with one parameter has nothing to couple, so its lists are left as they are. That is the remedy for a correct `step` that gathers lists, and it needs no promise from the program.
+- torchao's own Adams are not watched. Their `step` is such a loop.
+
+What it does not see: state in files, in native code, in the libraries' objects or more than eight containers deep; variables that are reached by `getattr`, `globals()` or `locals()`;
+and another parameter's memory through a view that was made beforehand. `Sharded` forbids the same of any update.
+
+The update that shows a state's form uses the optimizer as it was in the job's first state. A first version used the restored one,
 and would have refused every replacement worker of an optimizer that makes its state only at a count of 1.
-
-What is left: a `step` that couples tensors only through local variables, and only after its fourth step. The manual says so.
 
 ## Its state
 
@@ -52,14 +71,17 @@ The 131 optimizers of `pytorch_optimizer` 4.1.2 and transformers' Adafactor each
 | First | 82 | 1 | 24 | 3 |
 | With strides, and with entries of `state` that belong to no parameter | 87 | 1 | 22 | 0 |
 | With both runs of the trial seeded alike | 87 | 4 | 19 | 0 |
+| Watched in each update, with no trial | 14 | 2 | 94 | 0 |
+| The same, with an optimizer for each parameter in both runs | 89 | 3 | 18 | 0 |
 
 The three with other bits keep what `eigh` or `qr` returns, which lies by columns. The piece gave it back by rows, and a product then rounds otherwise.
-The trial had not seen that, since it kept the state as tensors. It now packs the state between its steps, as a holder does.
 Most of the 19 use a sum over all tensors, as Prodigy and D-Adaptation do, or keep objects in their state.
+Most of the 94 share one helper, whose loop sets a flag that chooses between batched and single updates for the whole group. One complex tensor would change that for all,
+so the induction fails, although these runs would have been right. Kron, which draws one number for all tensors, had been among the four with other random numbers. It is now refused.
 
 ## What it costs
 
-Two machines shared four cores of a busy host, with `copies=1`, float32 linear layers and almost no computing. Each figure is the median step of one run, so only large gaps count.
+These steps were timed before updates were watched. Two machines shared four cores of a busy host, with `copies=1`, float32 linear layers and almost no computing. Each figure is the median step of one run, so only large gaps count.
 
 | Optimizers | 0.13 million weights in 16 tensors | 50 million in 24 |
 | --- | --- | --- |
@@ -71,3 +93,6 @@ Two machines shared four cores of a busy host, with `copies=1`, float32 linear l
 
 torchao compiles a kernel for each shape, so its first step took 14 and 23 s. The update of one piece by torch's fused AdamW did not get slower.
 In three alternate runs it took 0.24 to 0.26 ms of CPU time before and 0.22 to 0.23 after for 16,384 weights, and 10.0 to 14.1 ms and 8.0 to 11.1 for two million.
+
+Watching was timed on 100 small tensors, in CPU time, three times before and after. An update by a subclass of AdamW went from 2.2 to 2.9 ms a tensor to 3.5 to 4.3.
+One by torchao's AdamW8bit, not compiled, took 5.5 to 5.9 ms before and 4.8 to 6.0 after. Without the trial, the start and first step took 0.8 to 1.0 s in place of 1.0 to 1.7 for the subclass.

@@ -21,8 +21,9 @@ class Warming(optim.AdamW):
     def step(self, closure=None):
         for group in self.param_groups:
             group["count"] = group.get("count", 0) + 1
-            for each in (x for x in group["params"] if x.grad is not None):
-                each.grad *= min(group["count"] / 4, 1) / (each.grad.norm() + 1e-3)
+            for each in group["params"]:
+                if each.grad is not None:
+                    each.grad *= min(group["count"] / 4, 1) / (each.grad.norm() + 1e-3)
         return super().step(closure)
 
 
@@ -38,7 +39,9 @@ class Trusting(optim.Optimizer):
     @torch.no_grad()
     def step(self, closure=None):
         for group in self.param_groups:
-            for each in (x for x in group["params"] if x.grad is not None):
+            for each in group["params"]:
+                if each.grad is None:
+                    continue
                 state = self.state[each]
                 if "step" not in state:
                     state |= {"step": 0, "moments": [torch.zeros_like(each), torch.zeros(())]}
@@ -57,7 +60,7 @@ class Restless(optim.SGD):
         super().__init__(parameters, lr=0.01, momentum=0.9, weight_decay=0.1)
 
     def step(self, closure=None):
-        for each in (x for group in self.param_groups for x in group["params"]):
+        for each in self.param_groups[0]["params"]:
             each.grad = torch.zeros_like(each) if each.grad is None else each.grad
         return super().step(closure)
 
@@ -66,7 +69,7 @@ class Splitting(optim.SGD):
     """It needs the true shapes."""
 
     def step(self, closure=None):
-        for each in (x for x in self.param_groups[0]["params"] if x.grad is not None):
+        for each in self.param_groups[0]["params"]:
             each.grad.mul_(torch.arange(5).repeat(each.shape[-1] // 5) if each.ndim == 2 else 1)
         return super().step(closure)
 
@@ -77,12 +80,24 @@ class Rotating(optim.SGD):
     @torch.no_grad()
     def step(self, closure=None):
         self.state["steps"] = self.state.get("steps", 0) + 1
-        for each in (x for x in self.param_groups[0]["params"] if x.grad is not None):
-            if each.ndim == 2:
+        for each in self.param_groups[0]["params"]:
+            if each.grad is not None and each.ndim == 2:
                 if self.state["steps"] % 5 == 1:
                     self.state[each]["basis"] = torch.linalg.eigh(each.grad.T @ each.grad)[1]
                 basis = self.state[each]["basis"]
                 each.grad.copy_((each.grad @ basis).tanh() @ basis.T + basis.sum(0))
+        return super().step(closure)
+
+
+class Batching(optim.SGD):
+    """It gathers its parameters in a list, so it needs an optimizer for each."""
+
+    @torch.no_grad()
+    def step(self, closure=None):
+        gradients = [x.grad for x in self.param_groups[0]["params"] if x.grad is not None]
+        if gradients:
+            torch.nn.utils.clip_grad_norm_(self.param_groups[0]["params"], 0.5)
+            torch._foreach_sign_(gradients)
         return super().step(closure)
 
 
@@ -93,8 +108,13 @@ def has_torchao():
     return bool(find_spec("torchao"))
 
 
-def eight_bits(parameters):
+def eight_bits(parameters, *, own_step=False):
     assert has_torchao()
     from torchao.optim import AdamW8bit
 
-    return AdamW8bit(parameters, lr=0.01)
+    class Counting(AdamW8bit):
+        def step(self, closure=None):
+            self.calls = getattr(self, "calls", 0) + 1
+            return super().step(closure)
+
+    return (Counting if own_step else AdamW8bit)(parameters, lr=0.01)

@@ -46,13 +46,6 @@ class FirstState:
         read = self._readers.get(name)
         return self._entry(name, "saved", partial(read, like)) if read else {}
 
-    def flags(self, name: str) -> State:
-        """The part of `own` that says how to treat the parameter, as a constructor may leave."""
-        packed = self._own.get(name)
-        if packed is None or not packed.arrays:
-            return self.own(name)
-        return {key: x for key, x in self.own(name).items() if isinstance(x, bool | str)}
-
     def forget_last(self) -> None:
         """Call before changing the tensors of an entry."""
         self._last = None, {}

@@ -27,11 +27,10 @@ from samestep.torch.sharded import absent, parameters
 from samestep.torch.sharded.courier import LEAST_BYTES, Courier
 from samestep.torch.sharded.ferry import Ferry
 from samestep.torch.sharded.first_state import FirstState
-from samestep.torch.sharded.independence import require_independence
 from samestep.torch.sharded.known import KnownUpdate, known_class
 from samestep.torch.sharded.loading import take_loaded
 from samestep.torch.sharded.other import OtherUpdate
-from samestep.torch.sharded.replica import as_it_is, cannot_divide
+from samestep.torch.sharded.replica import as_it_is
 from samestep.torch.sharded.update import PieceUpdate
 from samestep.torch.shared import aliases
 from samestep.torch.shared.clipping import norm_of
@@ -66,13 +65,10 @@ class ShardedOptimizer:
         self._had_state = any(name in self._given for name in self._first)
         self._frozen = [name for name in self._first.frozen if name not in self._given]
         self._at_first: dict[Optimizer, OtherUpdate] = {}
-        self._restless = []  # These update a parameter even in a step that gives it no gradient.
         for each in optimizers:
             if isinstance(update := self._update_of(each), OtherUpdate) and update.named:
                 first = (loaded[each].before if each in loaded else None) or as_it_is(each, model)
                 self._at_first[each] = OtherUpdate(first, names, model)
-                if require_independence(first, model, names, self._given):
-                    self._restless.append(each)
 
     def begin(self, step: int, copies: int, *, round_sums: bool = False) -> None:
         """`step` is the first that this worker is to run."""
@@ -174,8 +170,8 @@ class ShardedOptimizer:
         self._norm = math.hypot(self.sharded.norm(step) / means.weight, *norms)
         limit = self._clip()
         self._factor = 1.0 if limit is None else min(limit / (self._norm + 1e-6), 1.0)
-        self.require_gradients(outcome)
         self._follow_settings()
+        self.require_gradients(outcome)
         self.sharded.update(step, self._for_step(means.weight, self._factor))
         Link.of(self.sharded).before_write(step, outcome.set_buffers)
 
@@ -208,12 +204,9 @@ class ShardedOptimizer:
             )
 
     def require_gradients(self, outcome: PendingUpdate) -> None:
-        """The holders skip a tensor that has none."""
-        for optimizer in self._restless:
-            idle = (each for each in parameters_of(optimizer) if each not in outcome.used)
-            if name := next(filter(None, map(self.names.get, idle)), None):
-                why = f"{name!r} has no gradient in this step, and would still be updated"
-                raise cannot_divide(optimizer, why)
+        for update in self._updates:
+            if isinstance(update, OtherUpdate):
+                update.require_gradients(outcome.used)
 
     def _forms_now(self) -> dict[Tensor, object]:
         owners = {x: id(each) for each in self._optimizers for x in parameters_of(each)}
