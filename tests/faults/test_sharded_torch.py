@@ -87,7 +87,9 @@ def test_kills_a_lost_machine_and_a_resize_change_no_bit(
     went_back, views = job.went_back_to(), job.ledger(View)
     if balance and not least and not heirs:  # Rank 3 is a lone survivor.
         replays = [each for each in views[1:] if each.source is not StateSource.LIVE]
-        found = [(each.survivor, each.ahead) for each in replays]
+        # Its rank is 2 if the replay begins before the lost machine is back.
+        first_rank = {machine.id: rank for rank, machine in enumerate(views[0].machines)}
+        found = [(first_rank[each.machines[each.survivor].id], each.ahead) for each in replays]
         is_matched = any(each.step == 6 for each in job.ledger(Compared))  # Before rank 0 went.
         assert found in ([[], [(3, 7)]] if is_matched else [[(3, 6)]])
     else:
