@@ -69,6 +69,7 @@ class ShardedOptimizer:
             if isinstance(update := self._update_of(each), OtherUpdate) and update.named:
                 first = (loaded[each].before if each in loaded else None) or as_it_is(each, model)
                 self._at_first[each] = OtherUpdate(first, names, model)
+                self._at_first[each].try_without_tensors()
 
     def begin(self, step: int, copies: int, *, round_sums: bool = False) -> None:
         """`step` is the first that this worker is to run."""

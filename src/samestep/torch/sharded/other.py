@@ -46,6 +46,10 @@ class OtherUpdate(PieceUpdate):
             why = "it also has parameters that are not sharded, such as some outside the model"
             raise cannot_divide(optimizer, why, has_many=True)
 
+    def try_without_tensors(self) -> None:
+        """Much of what cannot be sharded shows here already, before any slot is computed."""
+        _ = self._idle
+
     def require_gradients(self, used: Container[Tensor]) -> None:
         """The holders skip a tensor that has none, so `step` must do the same."""
         for name, (parameter, _) in self.named.items() if self._is_watched else ():
