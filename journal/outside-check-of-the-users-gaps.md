@@ -33,7 +33,10 @@ The script of [the pool's page](../docs/pool-script.md) ended with one worker's 
 or only for tensors of 4,096 elements or more. A sixth appended 306 norms to a global list, for 14.
 
 A longer trial was built, with counts moved ahead to 600 and 1,680,000 and one infinite gradient. In tests it refused the first three kinds, and it changed no verdict on 110 public optimizers.
-It cannot see the other two, so it was dropped. [Other optimizers](other-optimizers.md) has the rule that holds now.
+It cannot see the other two, so it was dropped, and [every update is watched](other-optimizers.md) instead.
+
+With that, all six are refused. So were 15 further coupled steps, run in one process, while three sound ones got plain PyTorch's bits. Two sound ones are refused too, for a `filter` and a comprehension.
+One of these is the subclass with slow weights. With an optimizer for each parameter, as the message advises, it again got plain PyTorch's bits through two kills. So did torchao's, as it was.
 
 ## Compiled code
 
@@ -47,7 +50,7 @@ A new job gets other bits than under 0.6.0 even where the count never changes, a
 | Splits by constant lengths from `tolist`, and then calls the model | 6.2 ms | 7.7 ms |
 | Selects after the model | 4.3 ms | 3.9 ms |
 
-That stays. Only a worker's history tells a constant count from a changing one.
+That stays. Only a worker's history tells a constant count from a changing one. With its selection moved to a function of its own, the first took 2.7 ms and had 0.6.0's digest.
 
 ## A store's URL
 
