@@ -21,6 +21,7 @@ def test_a_key_has_the_names_of_its_state_dict(tmp_path, monkeypatch):
     odd = [b"text", torch.eye(2).to_sparse(), torch.Generator(), model[0].weight]
     snapshot = State({"odd": odd, "model": model}).snapshot(new_bytes)
     monkeypatch.setattr(export, "read_snapshot", lambda *_: snapshot)
+    monkeypatch.setattr(export, "find_checkpoint", lambda *_: (None, (0, 0)))
     export.export_state(tmp_path, None, "model", path := tmp_path / "model.safetensors")
     other.load_state_dict(load_file(path))
     assert all(map(torch.equal, model.state_dict().values(), other.state_dict().values()))
