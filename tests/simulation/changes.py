@@ -9,6 +9,7 @@ from samestep.core.entries import NextView, View
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Directive, HeartbeatReply
 from samestep.protocol.leader.checkpoints.checkpoint_schedule import CheckpointSchedule
+from samestep.protocol.leader.checkpoints.pauses import Pauses
 from samestep.protocol.leader.recovery import change
 from samestep.protocol.leader.recovery.change import Change
 
@@ -89,11 +90,12 @@ def simulate_pauses(world):
         def __init__(self, world, *, policy, **options):
             super().__init__(world, policy=replace(policy, checkpoint_every_s=0.2), **options)
 
-        def left(self, agent, exit_order):
-            world.events["pause"] = sum(x.paused for x in self.referee.history.recent_commits)
-            super().left(agent, exit_order)
+    def end(pauses, end=Pauses.end):
+        world.events["overdue pause"] += pauses.is_overdue
+        end(pauses)
 
-    with patch.object(CheckpointSchedule, "put_off_s", wrappers.gives(1e9)):
+    overdue = patch.object(CheckpointSchedule, "put_off_s", wrappers.gives(1e9))
+    with overdue, patch.object(Pauses, "end", end):
         jobs.simulate(world, balance=True, job_class=Job, is_sound=True)
 
 

@@ -49,7 +49,7 @@ MUST_HAPPEN = {
     },
     "entrants": {"vote of an entrant", "vote without a pass, beside a follower"},
     "changes": {"change", "sharded change", "fault in a change"},
-    "pauses": {"pause"},
+    "pauses": {"overdue pause"},
     "dealings": {
         *("late machine covered", "follower taken back", "slots added by a worker that lingered"),
         "slots added after the body had returned",
