@@ -1,3 +1,7 @@
+from itertools import pairwise
+
+from msgspec.structs import replace
+
 from samestep.core.entries import Policy, StateSource
 from samestep.core.errors import Exit
 
@@ -5,8 +9,8 @@ from .donors import CountingJob
 from .world import World
 
 
-def new_job(workers, *, steps, compute_s, every_s, slots=None):
-    policy = Policy(len(workers), checkpoint_every_s=every_s, self_test=False)
+def new_job(workers, *, steps, compute_s, every_s, slots=None, **policy):
+    policy = Policy(len(workers), checkpoint_every_s=every_s, self_test=False, **policy)
     layout = {"coordinators": 1, "workers": workers, "steps": steps, "slots": slots}
     job = CountingJob(World(0), policy=policy, compute_s=compute_s, **layout)
     job.mark, job.source_shows_mark, job.is_cheap = (0, steps + 1), False, True
@@ -27,6 +31,15 @@ def test_a_job_with_a_keeper_saves_sooner_however_long_its_steps_compute():
     history = job.referee.history
     assert job.world.run(90, lambda: max(history.checkpoints, default=0) > 40)
     assert max(history.checkpoints) - sorted(history.checkpoints)[-2] < 20
+
+
+def test_it_saves_no_sooner_still_for_choosing_its_period():
+    """A twentieth of the chosen 30 s would be every step."""
+    job = new_job((2, 2), steps=99, compute_s=2.0, every_s=300.0, slots=4, chooses_period=True)
+    job.start, saved, history = replace(job.start, balance=True), set(), job.referee.history
+    assert job.world.run(600, lambda: saved.update(history.checkpoints) or history.cursor > 50)
+    assert {b - a for a, b in pairwise(sorted(saved)) if a > 10} <= {3, 4}  # Of over 5 s each.
+    assert max(saved) > 45
 
 
 def test_a_checkpoint_that_is_recorded_late_does_not_vouch_for_a_later_copy():

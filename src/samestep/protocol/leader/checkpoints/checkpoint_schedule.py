@@ -84,7 +84,7 @@ class CheckpointSchedule:
         is_free = self.step is None and self._written is None
         every_s = min(self.period.seconds(policy), _RETRY_S if self._failing_since else inf)
         idle_s = abs(date - max(last, newest.time if newest else 0.0))
-        is_cheap = idle_s >= max(every_s / _SOONER, self._took_s / _SAVING_SHARE)
+        is_cheap = idle_s >= max(policy.checkpoint_every_s / _SOONER, self._took_s / _SAVING_SHARE)
         is_early = sooner and is_cheap and not self._failing_since
         return is_free and (is_early or abs(date - last) >= every_s)
 
