@@ -1,11 +1,13 @@
 from itertools import pairwise
 
+import pytest
 from msgspec.structs import replace
 
 from samestep.core.entries import Policy, StateSource
 from samestep.core.errors import Exit
 
 from .donors import CountingJob
+from .stores import in_blocks
 from .world import World
 
 
@@ -40,6 +42,28 @@ def test_it_saves_no_sooner_still_for_choosing_its_period():
     assert job.world.run(600, lambda: saved.update(history.checkpoints) or history.cursor > 50)
     assert {b - a for a, b in pairwise(sorted(saved)) if a > 10} <= {3, 4}  # Of over 5 s each.
     assert max(saved) > 45
+
+
+@pytest.fixture
+def blocks():
+    with in_blocks():
+        yield
+
+
+@pytest.mark.usefixtures("blocks")
+def test_a_save_that_ends_within_its_step_is_not_free():
+    """A write of 6 s costs a fifth of that, which is 2% of a minute."""
+    job = new_job((2, 2), steps=99, compute_s=8.0, every_s=300.0, slots=4)
+    job.start, history, world = replace(job.start, balance=True), job.referee.history, job.world
+    assert world.run(300, lambda: history.cursor > 6)
+    schedule, saved = leader_of(job).term.checkpoint_schedule, []
+    for _ in range(3):
+        assert world.run(300, lambda: schedule.step is None)
+        assert world.run(300, lambda: schedule.step is not None)
+        saved.append(world.now)
+        for agent in job.agents():
+            agent.disk.hung_until = world.now + 6
+    assert all(60 <= b - a < 120 for a, b in pairwise(saved)), saved
 
 
 def test_a_checkpoint_that_is_recorded_late_does_not_vouch_for_a_later_copy():

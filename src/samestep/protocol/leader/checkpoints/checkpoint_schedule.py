@@ -318,7 +318,9 @@ class CheckpointSchedule:
         self._took_s = abs(date - self._began_at) - self._history.step_s if step else 0.0
         if step and not self.essential:
             held_s = max(each.held_s for each in reports.values()) * (not self._carried)
-            self.period.note_save(self._pause_s or 0.0, held_s, abs(date - self._began_at))
+            cost_s = self.period.note_save(self._pause_s or 0.0, held_s, abs(date - self._began_at))
+            if self._pause_s is not None:  # Such a save may end within its step, and is not free.
+                self._took_s = max(self._took_s, cost_s)
         old, self._answered = self._history.checkpoints.get(step) or draft, request
         self._written = replace(
             draft,

@@ -34,8 +34,9 @@ class Period:
         best_s = sqrt(2 * cost_s * between_s) - self.step_s / 2
         return min(max(best_s, 0.0), policy.checkpoint_every_s)
 
-    def note_save(self, pause_s: float, held_s: float, took_s: float) -> None:
-        """See `Saved` for `held_s`."""
+    def note_save(self, pause_s: float, held_s: float, took_s: float) -> float:
+        """Returns what it has cost. See `Saved` for `held_s`."""
         stall_s = _PAUSE_COST * pause_s + max(held_s - self.step_s, 0.0)
         self._costs_s.append(stall_s + _WRITING_COST * min(took_s, self.step_s))
         self.save_s = took_s
+        return self._costs_s[-1]
