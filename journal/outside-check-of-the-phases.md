@@ -31,7 +31,7 @@ The whole machine is then killed or frozen, and a new one comes. A frozen one wa
 Fourteen more strikes killed or stopped only that process, or stalled its machine for 1 to 4.5 s. In 42 of all 127, a second fault came as a survivor asked for a piece:
 that machine was killed or frozen (10), the leader was killed (10), or both (22).
 
-The [job](experiments/phases/program.py) is Adam with clipping on 20 tensors of 1 to 3.6 million elements. One gets windows, six are rarely touched, one is whole, and one thaws. Each gradient depends on the last bits of its weights.
+The [job](experiments/phases/program.py) is Adam with clipping on 20 tensors, from one element to 3.6 million. One gets windows, six are rarely touched, one is whole, and one thaws. Each gradient depends on the last bits of its weights.
 
 | Run | Weights and state | Copies | Machines x workers | Also | Strikes |
 | --- | --- | --- | --- | --- | --- |
