@@ -247,6 +247,7 @@ Each file here records one design decision: the problem, the options with their 
 - [The outside check of 0.5.0](outside-check-of-0.5.0.md)
 - [The outside check of pools and sharded state](outside-check-of-pools.md)
 - [The promises of 0.7.0, checked under faults](outside-check-of-the-growth-round.md)
+- [The outside check of the pauses](outside-check-of-the-pauses.md)
 - [A sharded job, struck in each phase of a step, a save and a resume](outside-check-of-the-phases.md)
 - [The outside check of the users' gaps](outside-check-of-the-users-gaps.md)
 - [The code, read against the documents of Slurm, Kubernetes, s3fs and SQLite](reading-against-documents.md)
