@@ -37,7 +37,9 @@ from samestep.core.messages.status import (
 )
 from samestep.core.os_text import as_given
 from samestep.core.seats import Seats
+from samestep.protocol.history import History
 from samestep.protocol.leavers import Leavers
+from samestep.storage.archive import Archive
 from samestep.storage.claims import FolderClaim
 from samestep.storage.holders import Holders, NeedsSecret
 from samestep.storage.noted_addresses import are_vouched_for, not_vouched_for
@@ -98,6 +100,7 @@ class Client:
         self._serial = 0
         self.words: dict[str | None, Presence] = {}  # The answers to the last question.
         self.leaders_word: Presence | None = None  # The last to any question.
+        self.leaders_answers = 0  # Also those that came too late for their question.
         self.unled_since: float | None = None  # Since when it has asked, and no leader answered.
         self._replacing: Replacing | None = None
         self.has_leader = False  # Whether one has answered the last question, if only as busy.
@@ -222,6 +225,8 @@ class Client:
         return RedialingLink(loop, address, self._secret, _Answer, self._receive, hello=hello)
 
     def _receive(self, message: _Answer) -> None:
+        if isinstance(message, Presence) and message.leads and not message.other_job:
+            self.leaders_answers += 1
         if isinstance(message, Seats):
             if message.succeeds(self.seats):
                 self.call(message)
@@ -306,12 +311,26 @@ class Target:
         if not self._through_shared:
             return self._true_status(timeout_s)
         try:
-            return self._true_status(timeout_s / 2)
+            asked = self._run(self._own_status, timeout_s / 2)
+            return asked or self._forming_status("no leader answers") or self._stored_status()
         except (NeedsSecret, NoLeader) as error:
-            status = self._stored_status()
+            status = self._forming_status(str(error)) or self._stored_status()
             if status.state == "interrupted" and self.is_held(status):
                 status.state, status.unreached = "running", str(error)
             return status
+
+    def _forming_status(self, why: str) -> Status | None:
+        """That of a pool whose machines have begun a set of coordinators, and no history yet."""
+        assert self.folder is not None
+        if Archive(self.folder.location).length():
+            return None
+        claimed, _, sign = latest(self.folder.location)
+        if not claimed or (sign and sign.is_closed):
+            return None
+        status = recorded(History(), ())
+        status.state, status.run, status.run_is_open = "waiting", 1, True
+        status.waiting_for = f"the pool to form, with set {claimed} of its coordinators: {why}"
+        return status
 
     def is_held(self, status: Status) -> bool:
         """Whether that job's coordinators are at work in the shared folder."""

@@ -162,3 +162,14 @@ def test_machines_that_are_long_gone_are_not_remembered():
         roster.step_passed([machine], replay=False)
     assert len(roster.known) <= 12 and sizes[-1] == sizes[50]
     assert roster.lost(Machine(1, "m1:1", 1, "m1"))
+
+
+@pytest.mark.parametrize("least", [2, 50])
+def test_a_pool_that_has_its_least_begins_though_machines_keep_coming(least):
+    roster, machines = Roster(0.0, Policy(100, min_machines=least, pool=True)), []
+    for second in range(1, 100):
+        machines.append(Machine(100 + second, f"m{second}:1", 2, f"m{second}"))
+        hear(roster, *machines, now=second)
+        if not isinstance(roster.choose_machines((), 100, resize=False), str):
+            break
+    assert second == least + 32

@@ -209,7 +209,8 @@ class Replica:
             peer.send(self._filled(message, peer.link))
 
     def soon(self, callback: Callable[[], None]) -> None:
-        self._post(self._node, callback)
+        # Unlike `_post` it writes no byte to the loop's pipe, which drops signals once it is full.
+        self._loop.call_soon(self._run_for, self._node, callback)
 
     def _filled(self, message: object, link: Link) -> object:
         """A link with a wrong MTU must fall silent, or its end would win elections and be no use.
@@ -270,7 +271,11 @@ class Replica:
 
         Any thread may call it.
         """
-        self._loop.call_soon_threadsafe(lambda: self._run(callback) if node is self._node else None)
+        self._loop.call_soon_threadsafe(self._run_for, node, callback)
+
+    def _run_for(self, node: Node, callback: Callable[[], None]) -> None:
+        if node is self._node:
+            self._run(callback)
 
     def _run(self, event: Callable[..., None], *arguments: object) -> None:
         if not self._closed:

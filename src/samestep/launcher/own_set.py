@@ -12,14 +12,17 @@ import signal
 import sys
 import time
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import closing, suppress
 from dataclasses import replace
 from functools import partial
+from itertools import count
 
 import msgspec
 
+from samestep.client import Client
 from samestep.core.entries import Halt
 from samestep.core.errors import DEPARTURE, Cause, DataError, Exit, UsageError
+from samestep.core.launches import Launch
 from samestep.core.messages.status import Status
 from samestep.core.os_text import storable
 from samestep.core.seats import Seats
@@ -41,6 +44,7 @@ from samestep.system import patience
 from samestep.system.event_loop import on_a_thread
 from samestep.system.paths import Location
 from samestep.transport import handshake
+from samestep.transport.access import read_secret
 
 log = logging.getLogger(__name__)
 
@@ -53,27 +57,52 @@ _SET_IS_GONE = RunResult(Exit.UNAVAILABLE, "the pool's coordinators are gone")
 def serve_pool(commands: Commands, shared: Location, *, seats: int, port: int) -> RunResult:
     """Returns when the job is over for this machine. `commands` lack the coordinators."""
     least = commands.options.policy(commands.machines).min_machines or 1
-    watch = Watch(shared, commands.options.machine_timeout, least=least)
+    watch = Watch(shared, commands.options.machine_timeout, least=least, most=commands.machines)
     home = PoolHome(commands.folder)
     if home.ledgers() and pool_sets.own_set(home.path)[0] is None:
         raise UsageError(f"{home.path} has the ledger of a job that is no pool: give another --dir")
     home.attend()
-    trouble, knock = "", secrets.token_hex(8)
+    find = partial(_find_set, commands, watch, secrets.token_hex(8), seats=seats, port=port)
     while True:
         signal.signal(signal.SIGTERM, lambda *_: sys.exit(Exit.STOPPED))
+        found = _await_set(commands, watch, find)
+        if end := found if isinstance(found, RunResult) else _serve_set(commands, watch, found):
+            return end
+
+
+def _await_set(
+    commands: Commands, watch: Watch, find: Callable[[], Sign | RunResult | None]
+) -> Sign | RunResult:
+    shared, trouble, looks = watch.shared, "", count()
+    time.sleep(watch.first_pause_s())
+    while True:
         try:
-            find = partial(_find_set, commands, watch, knock, seats=seats, port=port)
             found = asyncio.run(_await_folder(find, shared, commands.options.machine_timeout))
         except DataError as error:
             if trouble != (trouble := str(error)):
                 log.warning("waiting for the shared folder: %s", error)
             found = None
-        if isinstance(found, RunResult):
+        if found:
             return found
-        if not found:
-            time.sleep(watch.newcomers_pause_s)
-        elif end := _serve_set(commands, watch, found):
-            return end
+        asyncio.run(_pause(commands, watch, watch.newcomers_pause_s(next(looks))))
+
+
+async def _pause(commands: Commands, watch: Watch, pause_s: float) -> None:
+    """Meanwhile it asks a set that is late in showing itself, since the store may only be slow."""
+    over_at, sign = time.monotonic() + pause_s, watch.seen.sign
+    # A copy of the folder names the original's leader, whose answer says nothing of the copy.
+    if watch.is_in_doubt and sign and sign.folder == storable(str(watch.shared)):
+        secret, launch = read_secret(commands.secret_file), _launch_in(sign, commands)
+        addresses = list(sign.seats.addresses)
+        with closing(Client(addresses, secret, seats=sign.seats, launch=launch)) as client:
+            if await client.is_led(pause_s):
+                watch.spare()
+    await asyncio.sleep(over_at - time.monotonic())
+
+
+def _launch_in(sign: Sign, commands: Commands) -> Launch:
+    assert commands.launch
+    return msgspec.structs.replace(commands.launch, own_set=sign.name)
 
 
 async def _await_folder(
@@ -97,7 +126,11 @@ def _find_set(
     earlier = watch.seen.sign
     watch.look()
     sign = watch.seen.sign
-    halt, is_resumed = pool_sets.last_halt(shared)
+    is_member = sign is not None and pool_sets.own_set(home.path).name == sign.name
+    is_outside = earlier and sign and earlier.name == sign.name and knock not in sign.knocks
+    # One that goes on waiting at the same door reads the history again when that opens.
+    only_waits = is_outside and not (is_member or watch.is_vacant)
+    halt, is_resumed = (None, False) if only_waits else pool_sets.last_halt(shared)
     if halt and not is_resumed:
         if why := other_job.by_history(shared, commands.launch):
             raise UsageError(why)
@@ -129,7 +162,6 @@ def _find_set(
         return own
     if sign is None or watch.seen.formed != sign.number:
         return None
-    is_member = pool_sets.own_set(home.path).name == sign.name
     if is_member and home.has_used(shared):
         return sign
     # With empty disks in most seats it would begin a second ledger in that set's name.
@@ -150,7 +182,7 @@ def _is_let_in(shared: Location, sign: Sign, knock: str) -> bool:
     try:
         if knock in sign.knocks:
             pool_sets.remove_knock(shared, knock)
-        elif knock not in pool_sets.knocks(shared):
+        else:
             pool_sets.knock(shared, knock)
     except DataError:
         if sign.folder != storable(str(shared)):
@@ -166,8 +198,7 @@ def _serve_set(commands: Commands, watch: Watch, sign: Sign) -> RunResult | None
     for place in places:
         mark_host(home.path / f"coordinator-{place}", commands.host)
     seats = sign.seats if sign.seats.number else None
-    assert commands.launch
-    commands = replace(commands, launch=msgspec.structs.replace(commands.launch, own_set=sign.name))
+    commands = replace(commands, launch=_launch_in(sign, commands))
     machine = _Machine(
         replace(commands, addresses=addresses, coordinators=places, seats=seats), watch, sign
     )
@@ -228,7 +259,7 @@ class _Machine(OneMachine):
     def __init__(self, commands: Commands, watch: Watch, sign: Sign) -> None:
         super().__init__(commands, 0)
         self._watch, self._sign, self.is_unwelcome = watch, sign, False
-        self._is_short = False
+        self._machines: int | None = None  # As the leader last told.
 
     def turned_away(self, agent: Service) -> None:
         self.is_unwelcome = self.is_going = True
@@ -245,7 +276,7 @@ class _Machine(OneMachine):
 
     def _note(self, status: Status) -> None:
         super()._note(status)
-        self._is_short = len(status.agents) < self._watch.least
+        self._machines = len(status.agents)
 
     @property
     def _has_sound_leader(self) -> bool:
@@ -266,17 +297,17 @@ class _Machine(OneMachine):
             seats=self.client.seats,
             knocks=pool_sets.knocks(shared),
             folder=storable(str(shared)),
-            is_short=self._is_short,
+            is_short=self._machines is not None and self._machines < self._watch.least,
         )
         pool_sets.show(shared, sign)
 
     async def _keep_sign(self) -> None:
         """Shows that the set has a leader, and ends this machine's part in one that has none."""
-        watch, word = self._watch, None
+        watch, answers = self._watch, 0
         is_forming = len(self.commands.coordinators) == len(self.commands.addresses)
         is_at_ease = False
         while True:
-            is_led = word is not (word := self.client.leaders_word)
+            is_led = answers != (answers := self.client.leaders_answers)
             is_forming &= not is_led
             # Hosts with seats watch the folder. One more look withdraws this one's doubt.
             was_at_ease, is_at_ease = is_at_ease, self._has_sound_leader
@@ -287,7 +318,10 @@ class _Machine(OneMachine):
                 is_stranded = self.client.unled_since is not None
                 await on_a_thread(partial(watch.look, is_led=is_led, is_stranded=is_stranded))
                 seen = watch.seen.sign
-                is_silent = watch.is_vacant and not (seen and seen.is_closed and self._has_started)
+                if seen and seen.is_closed:
+                    is_silent = not self._has_started
+                else:  # A leader may have answered during a slow look.
+                    is_silent = watch.is_vacant and answers == self.client.leaders_answers
                 is_another = seen is not None and seen.name != self._sign.name
                 if watch.seen.claimed > self._sign.number or is_another or is_silent:
                     log.warning("set %d of the coordinators is gone", self._sign.number)
@@ -297,4 +331,5 @@ class _Machine(OneMachine):
                     self.client.call(seen.seats)
                 if self.commands.coordinators and (is_led or is_forming):
                     await on_a_thread(self._show)
-            await asyncio.sleep(watch.every_s)
+            has_seat, machines = self.commands.coordinators, self._machines or 0
+            await asyncio.sleep(watch.every_s if has_seat else watch.members_pause_s(machines))

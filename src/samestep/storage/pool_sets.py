@@ -103,7 +103,10 @@ def has_had(folder: Location, number: int, name: str) -> bool:
 def knock(folder: Location, name: str) -> None:
     """A copy has all that the set has written. Only the set's own folder gets an answer."""
     with trying_to(f"write to {folder}"):
-        write_durably(folder / f"{_KNOCK}{name}", b"knock\n")
+        try:
+            (folder / f"{_KNOCK}{name}").read_bytes()
+        except FileNotFoundError:
+            write_durably(folder / f"{_KNOCK}{name}", b"knock\n")
 
 
 def knocks(folder: Location) -> tuple[str, ...]:
@@ -126,10 +129,13 @@ def show_stranded(folder: Location, name: str) -> None:
         write_durably(folder / f"{_STRANDED}{name}", secrets.token_hex(8).encode())
 
 
-def stranded(folder: Location) -> dict[str, bytes]:
-    """What each machine has last shown. Only a change of that proves that it is still there."""
-    beats = {}
-    for name in filter(str.isalnum, _names(folder, _STRANDED)):  # The others are drafts.
+def stranded(folder: Location, least: int = 1) -> dict[str, bytes]:
+    """What each machine has last shown, or nothing if they are fewer than `least`.
+
+    Only a change of that proves that it is still there.
+    """
+    beats, names = {}, [*filter(str.isalnum, _names(folder, _STRANDED))]  # The others are drafts.
+    for name in names if len(names) >= least else ():
         with trying_to(f"read {folder}"), suppress(FileNotFoundError):
             beats[name] = (folder / f"{_STRANDED}{name}").read_bytes()
     return beats

@@ -28,6 +28,7 @@ from samestep.protocol.leader.membership.shortage import Shortage
 
 _QUIET_S = 2.0  # If no new agent has come for this long, no more are expected.
 _QUIET_STEPS = 0.1  # A pool that has lost every machine waits so long, up to a time-out.
+_GATHERING_TIMEOUTS = 3  # A pool that has its least waits no longer for machines that keep coming.
 _NAMED_LINKS = 5
 DEAF_TIMEOUTS = 2
 _REMEMBERED_TIMEOUTS = 60  # An agent that is silent for so long is like one that never came.
@@ -45,6 +46,7 @@ class Roster:
         self._deaf: dict[int, tuple[str, float]] = {}  # Each one's address, and its last call.
         self._agent_by_home: dict[str, int] = {}
         self._began_at = self._arrival_at = self._now = now
+        self._gathering_at = now  # Since when agents have kept coming, beyond the job's least.
         self.called_at = -inf  # The latest first call of an agent that had yet to be enrolled.
         self._callers: set[int] = set()
         self._changes = 0  # How often an agent has come or gone.
@@ -78,6 +80,9 @@ class Roster:
         if last is None:
             self.forget(self._agent_by_home.get(machine.home, machine.id))
             self._agent_by_home[machine.home] = machine.id
+            is_short = len(self.heartbeats) < (self.policy.min_machines or 1)
+            if is_short or now - self._arrival_at >= self._lull_s:
+                self._gathering_at = now
             self._arrival_at, self._changes = now, self._changes + 1
             self._newcomers.add(machine.id)
             self._gone_at.pop(machine.id, None)
@@ -324,12 +329,21 @@ class Roster:
 
     @property
     def _quiet(self) -> bool:
-        return self._now - self._arrival_at >= _QUIET_S
+        return self._now - self._arrival_at >= _QUIET_S or self._has_gathered
 
     @property
     def _are_all_back(self) -> bool:
+        return self._now - self._arrival_at >= self._lull_s or self._has_gathered
+
+    @property
+    def _lull_s(self) -> float:
         wait_s = min(_QUIET_STEPS * self.step_s, self.policy.machine_timeout_s) * self.policy.pool
-        return self._quiet and self._now - self._arrival_at >= wait_s
+        return max(_QUIET_S, wait_s)
+
+    @property
+    def _has_gathered(self) -> bool:
+        limit_s = _QUIET_S + _GATHERING_TIMEOUTS * self.policy.machine_timeout_s
+        return self.policy.pool and self._now - self._gathering_at >= limit_s
 
     def _unusable(self, members: Sequence[Machine]) -> set[int]:
         return self.links.unusable({each.id for each in members}, self.heartbeats.keys())
