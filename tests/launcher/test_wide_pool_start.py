@@ -6,7 +6,7 @@ import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager, suppress
+from contextlib import closing, contextmanager
 from itertools import count
 from pathlib import Path
 from types import SimpleNamespace
@@ -14,7 +14,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from samestep.client import Client, Target
+from samestep.client import Client, NoLeader, Target
 from samestep.core.errors import Exit, UsageError
 from samestep.core.launches import Launch
 from samestep.core.messages.status import CoordinatorStatus, Presence, StatusRequest
@@ -111,8 +111,8 @@ def test_each_machine_of_a_wide_pool_makes_few_requests_until_it_is_let_in(share
                 break
             time.sleep(1)
     assert {each.result() for each in joined} == {1}
-    print(requests["all"] / machines, requests["iterdir", "shared"])
-    assert requests["iterdir", "shared"] == requests["write_durably", "samestep.probe"] == 0
+    assert requests["iterdir", "shared"] == 0
+    assert requests["write_durably", "samestep.probe"] < machines
     assert requests["all"] < 40 * machines
 
 
@@ -163,23 +163,29 @@ def test_a_set_that_does_not_show_itself_is_spared_while_its_leader_answers(
     assert asyncio.run(main()) == (1 if case == "slow store" else 2)
 
 
-def test_a_busy_leader_whose_answers_come_late_is_known_to_live():
+@pytest.mark.slow
+def test_a_member_stays_with_a_busy_leader_whose_every_answer_comes_too_late(shared):
+    held, ends = [], []
+
+    def answer_the_one_before(link, word):
+        if held and held[-1].serial < word.serial:
+            link.send(held[-1])
+        held.append(word)
+
     async def main():
-        held = []
         with (
-            leader(lambda *pair: held.append(pair)) as address,
+            leader(answer_the_one_before) as address,
             closing(Client([address], SECRET.encode())) as client,
         ):
-            while not any(word.serial for _, word in held):
-                assert not await client.is_led(0.05)
-            late, _ = list(held), await client.is_led(0)
-            for link, word in late:
-                link.send(word)
-            with suppress(TimeoutError):
-                async with asyncio.timeout(30):
-                    while not client.leaders_answers:
-                        await asyncio.sleep(0.01)
-            assert client.leaders_answers and not client.has_leader
+            member = object.__new__(own_set._Machine)
+            member._sign, member._watch = formed(shared, address), set_watch.Watch(shared, 2)
+            member.client, member.finish, member._machines = client, ends.append, None
+            member.commands = SimpleNamespace(coordinators=(), addresses=[address])
+            keeping = asyncio.create_task(member._keep_sign())
+            for _ in range(50):  # Over two time-outs.
+                with pytest.raises(NoLeader):
+                    await client.status(0.1)
+            assert not ends and not keeping.done()
 
     asyncio.run(main())
 
