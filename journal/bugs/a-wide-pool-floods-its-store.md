@@ -18,7 +18,7 @@ The causes below were found by reading, and each has a test that failed. The log
 | A newcomer judged the set by the folder alone | While the set's file is late, it spends its pauses asking the leader, and an answer starts the count again. So a dead set is replaced no later |
 | A member dropped an answer that came after its next question, which a host with a seat asks within 2 s. It then stopped rewriting the set's file, too | Any answer of a leader is a sign of life, also one that came during a slow look |
 | The first view waited for 2 s without an arrival, which may never come | A pool that has had its least for three time-outs and 2 s begins |
-| A pool has no history until it begins | `status` says that it waits for the pool to form |
+| A pool has no history until it begins | `status` says that it waits for the pool to form, and `stop` waits for its coordinators |
 | Each question for the status wrote a byte to the pipe that wakes the leader's loop. A crowd filled it, and then signals were lost, with a `BlockingIOError` | A call from the loop's own thread writes none |
 
 | 128 threads with `--pool 248-496` and a time-out of 4 s, whose knocks go unanswered for 6 s. One run each | Before | After |

@@ -434,6 +434,7 @@ class Target:
         """Asks the job to save a checkpoint and stop, and returns its status once it has."""
         self._refuse_copy()
         self._refuse_if_sitting_out(timeout_s)
+        self._await_forming(timeout_s)
         with self._that_hears_the_end(timeout_s).connected() as target:
             return target._stop(timeout_s)
 
@@ -455,6 +456,16 @@ class Target:
                 time.sleep(0.1)
                 status = target._true_status(timeout_s)
         return bool(leavers.named)
+
+    def _await_forming(self, timeout_s: float) -> None:
+        """A pool's first coordinators hold their folder only a moment after it has a status."""
+        give_up = time.monotonic() + timeout_s
+        while (holders := self._through_shared) and (status := self._forming_status("none is up")):
+            if holders.find():
+                return
+            if time.monotonic() > give_up:
+                raise Unavailable(f"the job waits for {status.waiting_for}. Give the stop again")
+            time.sleep(_REPEAT_S)
 
     def _that_hears_the_end(self, timeout_s: float) -> "Target":
         """A host that has lost its seat will have no record of the halt to read.

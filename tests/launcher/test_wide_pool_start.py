@@ -15,7 +15,7 @@ import pytest
 from msgspec.structs import replace
 
 from samestep.client import Client, NoLeader, Target
-from samestep.core.errors import Exit, UsageError
+from samestep.core.errors import Exit, Unavailable, UsageError
 from samestep.core.launches import Launch
 from samestep.core.messages.status import CoordinatorStatus, Presence, StatusRequest
 from samestep.core.seats import Seats
@@ -197,6 +197,8 @@ def test_the_folder_of_a_pool_that_is_forming_has_a_status(shared):
     status = Target.of_run(shared).status()
     assert (status.state, status.committed_steps) == ("waiting", 0)
     assert "the pool to form" in status.waiting_for
+    with pytest.raises(Unavailable, match="Give the stop again"):
+        Target.of_run(shared).stop(0.1)
 
 
 def test_a_leader_that_is_asked_by_a_crowd_still_hears_a_signal(tmp_path):
