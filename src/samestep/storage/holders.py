@@ -43,7 +43,10 @@ class Holders:
         try:
             self.secret = read_secret(self._secret_file)
         except UsageError as error:
-            raise NeedsSecret(f"a job is running in {self._folder}, and {error}") from None
+            raise NeedsSecret(
+                f"{self._folder} is a shared folder, whose job is running with coordinators at "
+                f"{','.join(found)!r}. Give the --dir on one of its machines. From here, {error}"
+            ) from None
         self.addresses = signed_tenants(self._folder, self.secret)
         if not self.addresses and tenants(self._folder):
             raise NeedsSecret(
