@@ -98,6 +98,8 @@ def build(
         raise UsageError(
             f"{urls[0] if urls else upload} is a URL, so all that is indexed must lie in that store"
         )
+    if any(each.text.startswith(("http://", "https://")) for each in urls):
+        raise UsageError("a web server lists no files, so download them and index that copy")
     with standing_in(urls, metadata.NAMES) if urls else nullcontext() as store:
         paths = store.paths if store else paths
         found = discover(
