@@ -23,6 +23,8 @@ These are vectors for 2,048 slots on machines of four workers, in nested teams o
 
 With one machine of 64 missing, 512 slots and teams of 32, lots of 4 keep the busiest link under 2.2 vectors, where single slots took 2.45.
 
+On real machines, the share of the calm rate at a departure every 5 s was 22% without lots and 31% with them. Those are single runs on different machines, with other changes between them.
+
 ## What failed
 
 - Lots in covers alone left 5.5 vectors in the last row, sent and received on average. The split's odd slots remained, and a lost machine's went to one taker each time.

@@ -4,28 +4,91 @@ The aim is committed steps an hour, faults included. The known wrong results cam
 
 ## The goals
 
-The donors, the large step and the handling of churn are merged. **None has run on real machines,** since the one-host aims that come first are not all met.
-Lists of three are runs in turn with 17ffeaaf, on 32 idle cores.
+The redesigns have now [run on real machines](real-machines.md). **The bits held, and every goal there is missed by far.** One host had promised much more.
+Lists of three are runs in turn with 17ffeaaf, on 32 cores of their own. Real machines' figures are single runs on busy hosts.
 
 | Goal | Aim | 0.6.0 | Now |
 | --- | --- | --- | --- |
-| [A plain step of the large stand-in](large-step.md) | 48 s | 62.5, 61.3, 60.8 | **Missed:** 50.7, 50.4, 50.2 |
-| The same, with the target's real load on the cores | | 73.9, 70.3, 68.0 | 60.7, 60.3, 59.4 |
-| [48 agents, a loss every 10 s](dealing-again.md) | 80% | 42, 64, 60 | **Missed:** 78, 81, 78 |
-| Every 5 s | 65% | 17, 43, 46 | Met: 68, 73, 77 |
-| `churn.py`, unsharded: steps, seeds 521 to 523 | 80%, and over torchft's 63, 62, 60 | 47, 57, 60 | **Missed:** 59, 63, 67, which is 70%, 75% and 79% |
-| `churn.py`, sharded | The same | 56, 56, 57 | **Missed:** 58, 57, 59, which is 70% to 71%, and within noise |
-| [An ordinary script under churn](donors.md), beside the tuned one | 95% | Not run | 96.8% and 97.7%, in single runs on a busy host, without `balance`, and before the last fixes |
+| The large target, calm: steps an hour | 75 | 33 | **Missed:** 53 on the same machines, at 7e2f72ae. Later 44, on busier ones |
+| Its bad hour | 50 | 18, on other hosts | **Missed:** 21, with a fixed pool's digests |
+| On 15 machines | 38 | About 18 | **Missed:** 21, from two steps |
+| The peak on 32 and on 15, calm; in the bad hour, GiB | 12 and 14 | 15.0; 15.5 | **Missed:** 14.5 and 14.4; 15.4 |
+| A real pool of 128 under churn | 85% and 60% | 70% and 17% | **Missed:** 79% and 31% |
+| A pool of 496 with its own coordinators | It runs | Not run | **It did not start.** The mend is untried there |
+| A plain step of the stand-in, s | 48 | 60.5, 60.5, 59.7 | **Missed:** 49.2 in each |
+| The stand-in with its events, s | 500 | 743, 713, 702 | **Missed:** 525, 524, 527. About 60 s of the gain come from where a checkpoint fell |
+| `churn.py`, sharded: steps, seeds 621 to 623 | 80%, and over torchft's 65, 66, 62 | 54, 50, 55 | **Missed:** 62, 58, 60, which is 70% to 77% |
+| `churn.py`, unsharded | The same | 55, 56, 55 | **Missed:** 63, 61, 65, which is 72% to 78% |
+| [48 agents, a loss every 10 s](dealing-again.md); every 5 s | 80%; 65% | 42, 64, 60; 17, 43, 46 | 78, 81, 78; 68, 73, 77, at 8c01e9c4 |
+| Beside FSDP2, in float32 | 2.5 times | 1.7 | **Missed:** 2.0 in two runs, with random tokens. In bfloat16 our step took 13 s, untraced, and the peer did not end |
+| [An ordinary script under churn](donors.md), beside the tuned one | 95% | Not run | 97%, in two single runs before the donors' later checks |
+| [A Trainer's evaluation](shared-trainer-evaluation.md), beside DDP's | 1.2 | 3.6 | About 1.0, where the forward pass is all the libraries' code |
+| [20,000 arrays](many-arrays.md); a checkpoint beside a million rows | Linear; 1 s | | Met; **missed,** and the job names the remedy |
 | [A quarter lost with the leader, and one more](changes.md) | Two steps and an election | | 1.5 to 2.2 steps, simulated |
-| The busiest link, with one machine in 64 missing | 2.2 vectors | 2.93 | **Missed:** 2.45, counted |
+| The busiest link, with one machine in 64 missing | 2.2 vectors | 2.93 | Met where [lots](grain.md) pay, counted |
 | [A machine with a third of the link](slow-links.md) | A tenth of a step | | **Missed:** a sixth in four runs, and no gain in two |
-| [Two hosts of a pool's own coordinators are lost](pool-coordinators.md) | Shorter | 52 s, just before the change | 29 to 32 s, on a busy host |
-| The large target on real machines: calm; its bad hour | 75; 50 steps | 45, or 30 [on busy hosts](where-the-time-goes.md); 18 | Not run |
-| A real pool of 128 under churn | 85% and 60% | 70% and 17% | Not run |
-| CI | 15 minutes | | **Missed.** Its tests take 40,000 s of CPU time, which is 21 minutes of 32 cores |
-| The README; the manual | 800 words; 20,000 | | Met; not begun |
+| [Two hosts of a pool's own coordinators are lost](pool-coordinators.md) | Shorter | 52 s | 29 to 32 s, on a busy host |
+| CI | 15 minutes | | **Missed:** 34, beside other work |
+| The README; the manual | 800 words; 20,000 | | Met; not begun, and now 62,000 |
+
+The main job with 8 workers took 10.6 ms for 10.2 with 4 KiB. With 64 MiB it took 50.4 for 46.9 in four runs, and 43.8 for 42.9 in six more on a quiet host.
+
+### Next
+
+1. **The width of a step that takes machines in.** From minute 29 of the bad hour, every step added two slots at once and took 150 to 330 s. Taking a newcomer in can cost more than it gives.
+2. The senders' room on 22 to 28 machines, and the rate meter that misses a slow sender. Then the two pauses of each save, which cost 2 to 8 s each.
+3. The pool of 128: sums that outlive a cover. The pool of 496 again.
+4. The manual, the check of every promise, `make test-release`, and the release.
+
+## The bad hour's mechanisms, and the users' gaps
+
+| Work | Built | Not built |
+| --- | --- | --- |
+| Saves | [Pauses](pauses.md), so that a checkpoint counts a step sooner and a cover spoils no save. [A pool's own period](checkpoint-period.md). Shares that wait on the local disk | A resume with no replay: [single slots cannot prove one](proof-by-slots.md). A lost writer still costs the whole save |
+| Losses | [Kept subtrees](sharded-losses.md), dead and hung holders, and placements that keep the width | Any keeping at the target's size, which lacks the memory. So a loss there still repeats the step |
+| Resumes | [Weights first, each piece once, and last copies first](getting-state-back.md) | An unwarned halving still loses a piece 94 times in 100 |
+| Newcomers | [Weights from everybody](weights-from-everybody.md). [Following while they compile](warming-up.md), for small weights: 0.8 s for 20.6 | One admission. That following is a further path |
+| Users | [Several and other optimizers](other-optimizers.md), [their state](moving-optimizers.md), [a device](sharded-on-a-device.md), [a pool's URL](running-a-pool-from-its-url.md), [indexing in a store](indexing-in-a-store.md), [compiled experts](sizes-from-values.md), and a pool for Kubernetes | No GPU could be had, and nothing ran on Kubernetes or Amazon's S3 |
+
+The source grew by 4,400 lines, to 100,600. Most of these changes have no figure by themselves from runs in turn.
+
+### Wrong results
+
+| Outcome | What |
+| --- | --- |
+| Mended | [The unaudited slot](bugs/a-cover-leaves-a-slot-unaudited.md). [The hang at a job's end](bugs/a-restarted-machine-never-enters.md). A library's object in a long container |
+| New, and mended | Sharded optimizers that coupled tensors after a trial had passed them. Every update is now watched, so only 14 of 110 public ones are taken as they are, and 89 with an optimizer for each parameter |
+| New, and still wrong | Such coupling through a file, native code, `getattr` or an earlier view |
+| Narrowed, and still wider than in 0.6.0 | A donor gives no data that no search sees. An independent test lost one of 35 kinds of first change, a `threading.Event`. The closer check may take 3% of a step, where 1% was the aim |
+| Still wrong | An expert's count that is never cleared; a guarded call; a cached path in native code; some paths from a rank; what an earlier release never saved |
+
+### What they made worse
+
+- A sharded job with `balance` replaces a sound worker that idles for a time-out in a late step, except on rank 0's machine. It then misses passes.
+- With `balance`, mending a pass exits 4 if the step that failed on it had a pause. The message names a fork that works.
+- New compiled jobs with a mask get other bits, and one took 5.2 ms for 2.5.
+- Two correct programs now exit 2: one worker that grows with a name made from `seed + rank`, and one that prints a counting buffer in eval mode.
+- The lease's signature binds neither job nor time, and lets a reader of the store guess at the secret.
+- `churn.py`'s fixed pool makes about one step in 82 fewer.
+
+### Their independent tests
+
+| Of | What ran | Finds |
+| --- | --- | --- |
+| [Phases](outside-check-of-the-phases.md) | 127 kills and freezes at 17 points of a step, a save and a resume, and a compiled mixture of experts | No wrong value. The rule for hung workers killed a busy one, which is mended |
+| [Pauses](outside-check-of-the-pauses.md) | 88 faults, 85 of them at a pause, and four pools of 0.6.0 | No wrong value. A save in every step and a filled disk are mended |
+| [The users' gaps](outside-check-of-the-users-gaps.md) | New scripts for donors, optimizers, the Trainer and the store | Six wrong optimizers and a crash, all mended |
+| The promises, at 3e69c06b | 17 jobs with 272 faults on one host, against serial NumPy. A lossy control was caught | No wrong value or hang. One machine had no slot for 450 steps, which cost nothing and is untraced |
+
+The mend for wide pools has only its author's tests. Two checks are wider than they were, each with a second reader: the rule `smooth` allows a witness's proof and a late newcomer, and the dealings' referee excuses a returned body in a step with an unproven machine.
+
+The whole CI ran twice. At e2d974e0 nine tests failed, which showed five faults of the product, among them [a pass taken for new](bugs/a-pause-unmarks-a-replayed-pass.md). At 1335dc47 one failed, which the last change of the source mends.
+
+Until 603a13c3, the stand-in asked for its job's status from outside its own network. So it called an address on the host's network, where another program answered.
 
 ## The three redesigns
+
+This part and those after it describe 33fa9d26 and earlier commits. The parts above say what has changed since.
 
 | Work | Built | Not built |
 | --- | --- | --- |
@@ -39,8 +102,8 @@ The source grew by about 4,300 lines, and less was deleted than the designs list
 
 ### What they made worse
 
-- **A slot can go unaudited** under `--audit 1` with `balance`. [The bug](bugs/a-cover-leaves-a-slot-unaudited.md) has a patch, which is not applied, so one test of the CI fails.
-- **A job can hang at its end.** See [the bug](bugs/a-restarted-machine-never-enters.md), which the last CI found. It is open.
+- **A slot can go unaudited** under `--audit 1` with `balance`. [The bug](bugs/a-cover-leaves-a-slot-unaudited.md) is since mended.
+- **A job can hang at its end.** See [the bug](bugs/a-restarted-machine-never-enters.md), which the CI found, and which is since mended.
 - **A wider silent loss.** If a library's function or a callback first changes data on one rank alone, and that rank dies before a search, the change is lost. In 0.6.0 that held only for loops with no carried data, since a counter made every loss a replay.
   The aim was a limit of one pass. That holds for writes that the loop's source shows, [after a fix](bugs/a-first-change-waits-for-a-search.md), and not for these. It comes first in the work that remains.
 - **Memory.** The stand-in's peak rose from 1.47 to 1.55 GiB, before a last fix. Small machines still pass their stated memory: 2.60 GiB of 2.56, and 856 MiB of 800, where 0.6.0 took 923. With 20 or 21 machines the large target now adds two slots at once, not four.
@@ -86,13 +149,6 @@ The referee had come to excuse every checkpoint of a replay. It now excuses only
 Still narrower: the long list's test no longer kills near a search, and only random seeds give a follower a checkpoint's snapshot.
 
 The whole CI ran three times, beside other work. On the three patches it had one failure and a clash of file names. At d4a3786b it had ten failures, and each led to a change of a test or of the referee. At 33fa9d26, the last source, it found the hang, and the simulator's tests found the unaudited slot.
-
-### Next
-
-1. Apply the audit's patch. Close the wider loss, or make such ranks keepers again. Then the hang.
-2. Find the stand-in's last 2.4 s. Its CPU time in user mode rose from 68 to 82 s a step. Then 32 and 15 real machines, where fresh pages and slow hosts cost most.
-3. Cover within a step that saves. Then the real pool of 128.
-4. The bad hour: sums that outlive an attempt, and saves that count at once.
 
 ## Wrong results and lost commits
 
